@@ -2,12 +2,24 @@
 
 import asyncio
 import itertools
+import resource
 import time
 
 import pytest
 
 from efface.base.counters import ServerLoad, SharedCounters
-from efface.base.pace import LEAST_SHARE, MOST_OWED_S, Pace, at_callers_pace, in_thread
+from efface.base.disk import RealDisk
+from efface.base.pace import (
+    CORES_SHARE,
+    DISK_CALLS,
+    LEAST_DISK_CALLS,
+    LEAST_SHARE,
+    MOST_OWED_S,
+    Pace,
+    Priority,
+    at_callers_pace,
+    in_thread,
+)
 from efface.node.context import BOARD_BYTES
 from tests.simulation.loop import VirtualLoop
 
@@ -18,12 +30,12 @@ MOST_TURNS = 10**6
 class Node:
     """Each store's steps pass as waits, as if it had a core of its own."""
 
-    def __init__(self, busy):
+    def __init__(self, busy, cores=STORES / CORES_SHARE):
         self.board = SharedCounters(bytearray(BOARD_BYTES), workers=2)
         for worker in range(2):
             self.board.set_load(worker, ServerLoad(busy))
         self.cpu_s = [0.0] * (STORES + 1)
-        self.paces = [Pace(self.board, slot, STORES, lambda slot=slot: self.cpu_s[slot]) for slot in range(STORES + 1)]
+        self.paces = [Pace(self.board, n, STORES, cores, lambda n=n: self.cpu_s[n]) for n in range(STORES + 1)]
 
     async def work(self, slot, others_s=0.0, wait_s=0.0):
         for _ in range(STEPS):
@@ -78,7 +90,7 @@ def test_the_coordinator_and_all_kinds_of_work_share_one_allowance():
 def test_later_work_waits_until_a_thread_s_time_is_paid_for_up_to_a_limit(monkeypatch, thread_s, waits_s):
     board, loop, clock = SharedCounters(bytearray(BOARD_BYTES), workers=1), VirtualLoop(), [0.0]
     board.set_load(0, ServerLoad(1.0))
-    pace = Pace(board, 0, 1, lambda: 0.0)
+    pace = Pace(board, 0, 1, 1, lambda: 0.0)
     monkeypatch.setattr(time, "thread_time", lambda: clock[0])
 
     def start(work):
@@ -121,7 +133,7 @@ def test_work_that_is_cancelled_gives_back_its_lock_even_from_a_rest(after_s):
                 await asyncio.sleep(0.01)
 
     async def cancel():
-        task = asyncio.create_task(Pace(board, 0, 1, itertools.count(0, 0.01).__next__).run(work()))
+        task = asyncio.create_task(Pace(board, 0, 1, 1, itertools.count(0, 0.01).__next__).run(work()))
         await asyncio.sleep(after_s)
         assert lock.locked()
         task.cancel()
@@ -209,7 +221,7 @@ def test_work_rests_seldom_since_it_comes_back_to_cold_caches():
 @pytest.mark.parametrize(("share", "thread_s", "took_s"), [(0.99, 0.005, 0.02), (0.99, 1.0, 1.06), (2, 0.005, 0.005)])
 def test_threads_take_turns_while_the_share_is_short_but_a_slow_one_holds_up_no_other(share, thread_s, took_s):
     pace = Node(0.0).paces[0]
-    pace.share = lambda: share
+    pace.share = lambda _: share
 
     async def work():
         await asyncio.sleep(0)
@@ -222,3 +234,73 @@ def test_threads_take_turns_while_the_share_is_short_but_a_slow_one_holds_up_no_
 
     (loop := VirtualLoop()).run(all_work(), MOST_TURNS)
     assert loop.time() - 1 == pytest.approx(took_s, abs=0.002)
+
+
+@pytest.mark.parametrize(("cores", "busy", "used"), [(4, 0.0, 3), (4, 0.5, 0.75), (0.5, 0.0, 1)])
+def test_the_allowance_goes_by_the_node_s_cores_and_not_by_its_processes(cores, busy, used):
+    assert STORES / slowdown(Node(busy, cores), STORES) == pytest.approx(used, rel=0.1)
+
+
+def used_in(seconds, *work):
+    async def for_a_while():
+        tasks = list(map(asyncio.ensure_future, work))
+        await asyncio.sleep(seconds)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+    VirtualLoop().run(for_a_while(), MOST_TURNS)
+
+
+def test_a_process_that_purges_has_more_of_a_short_allowance_and_maintenance_goes_on():
+    node = Node(1.0, cores=4)
+    used_in(5, node.paces[0].run_purge(node.work(0)), node.paces[1].run(node.work(1)))
+    assert node.cpu_s[0] / node.cpu_s[1] == pytest.approx(Priority.PURGE, rel=0.2)
+    assert sum(node.cpu_s) == pytest.approx(5 * 3 * LEAST_SHARE, rel=0.1)
+
+
+async def test_classes_share_the_loop_by_their_weights_however_many_tasks_each_has():
+    pace, steps = Node(0.0).paces[0], list[Priority]()
+
+    async def work(priority):
+        while len(steps) < 100 * sum(Priority):
+            await asyncio.sleep(0)
+            steps.append(priority)
+
+    classes = [*Priority, *Priority, *Priority, *[Priority.MAINTENANCE] * 20]
+    await asyncio.gather(*(pace.run(work(priority), priority) for priority in classes))
+    assert [steps.count(priority) for priority in Priority] == pytest.approx([100 * one for one in Priority], abs=30)
+
+
+def test_a_large_write_never_rests_for_background_work():
+    node = Node(1.0, cores=1)
+    used_in(1, node.paces[0].run(node.work(0)), node.paces[0].run_bulk(node.work(1)))
+    assert node.cpu_s[0] < 0.2
+    assert node.cpu_s[1] == pytest.approx(1, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("busy", "call_bytes", "calls"), [(0.0, 4 << 20, DISK_CALLS), (1.0, 4 << 20, LEAST_DISK_CALLS), (1.0, 4096, STORES)]
+)
+def test_the_node_has_few_large_calls_in_its_disk_at_once_and_any_number_of_small_ones(busy, call_bytes, calls):
+    node, waited_s = Node(busy), []
+
+    async def overwrite(pace):
+        while True:
+            await asyncio.sleep(0.01)
+            waited_s.append(0.01)
+            pace.charge_disk(call_bytes, 0.01)
+            await asyncio.sleep(0)
+
+    used_in(10, *(pace.run_purge(overwrite(pace)) for pace in node.paces[:STORES]))
+    assert sum(waited_s) / 10 == pytest.approx(calls, rel=0.15)
+
+
+async def test_a_thread_s_bytes_are_counted_without_its_caller_s_help(tmp_path):
+    pace, disk, charged = Node(0.0).paces[0], RealDisk(tmp_path), []
+    pace.charge_disk = lambda nbytes, _: charged.append(nbytes)
+    before = resource.getrusage(resource.RUSAGE_SELF).ru_oublock
+    await pace.run(disk.run(lambda: disk.write_file("file", bytes(1 << 20))))
+    if resource.getrusage(resource.RUSAGE_SELF).ru_oublock == before:
+        pytest.skip("this file system counts no blocks")
+    assert 1 << 20 <= sum(charged) < 4 << 20

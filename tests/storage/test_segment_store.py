@@ -146,7 +146,7 @@ async def test_a_sync_waits_neither_for_a_shred_s_rests_nor_for_its_overwriting(
     segment_store, _ = reopen(disk, PLAIN)
     segment_store.put([record(number) for number in range(4000)])
     segment_store.put([purged(record(number)) for number in range(4000)])
-    pace = Pace(SharedCounters(bytearray(BOARD_BYTES), 1), 0, 1, count().__next__)  # each step costs it a long rest
+    pace = Pace(SharedCounters(bytearray(BOARD_BYTES), 1), 0, 1, 1, count().__next__)  # a long rest for each step
     shredding = asyncio.ensure_future(pace.run(segment_store.shred()))
     while not shredding.done():
         segment_store.put([record(5000 + synced)])

@@ -8,6 +8,7 @@ import asyncio
 from collections.abc import Container
 
 from efface.base.net.rpc import Address, Call
+from efface.base.pace import spare_share
 from efface.base.tasks import attempt_all, now_s
 from efface.cluster.control.state import ClusterState
 from efface.shard.replica import Replica
@@ -25,9 +26,9 @@ class CountTurns(Call[float]):
     receiver: str
 
 
-def batches_at_once(stores: int, busy: float) -> float:
-    """On their way to or from one node. Each keeps a core busy at one end or the other."""
-    return (stores + 1) * max(LEAST_SHARE, (1 - busy) ** 2)
+def batches_at_once(cores: float, busy: float) -> float:
+    """On their way to or from a node with so many cores for background work. Each keeps one busy at either end."""
+    return (cores + 1) * spare_share(busy, LEAST_SHARE)
 
 
 def turns_at(state: ClusterState, node: str, copy: CountTurns, batches: float, awaited: Container[int]) -> float:
