@@ -4,10 +4,11 @@ import contextlib
 import os
 import random
 from collections.abc import AsyncIterator, Callable
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from msgspec.structs import replace
 
+from efface.base.bells import Bells
 from efface.base.config import audit_key
 from efface.base.config.settings import NodeConfig
 from efface.base.counters import SharedCounters
@@ -18,6 +19,7 @@ from efface.base.notices import Notices
 from efface.base.versions import SPOKEN
 from efface.bundle.stores.objects import ObjectStore
 from efface.cluster.control import follower
+from efface.cluster.control.calls import Follow
 from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.cluster.control.shared import ring_of
 from efface.cluster.etcd.calls import (
@@ -74,6 +76,21 @@ class HeldRing:
 follower.ring_of = HeldRing
 
 
+class HeldBells(Bells):
+    """Nor does its bell get round such a fault."""
+
+    def __init__(self, bells: Bells, end: Endpoint, taps: list[Any]) -> None:
+        self._rung, self._end, self._taps = bells._rung, end, taps
+
+    async def answer(self, slot: int, on_ring: Callable[[], None]) -> NoReturn:
+        def unless_held() -> None:
+            end, log = self._end, Address(self._end.me.node, "log")
+            end.is_follow_held |= any(tap(end.me, log, Follow(1, 0)) for tap in list(self._taps))
+            on_ring()
+
+        await super().answer(slot, unless_held)
+
+
 class Machine:
     def __init__(self, world: "World", config: NodeConfig) -> None:
         self.world, self.config, self.name = world, config, config.me.name
@@ -96,7 +113,7 @@ class Machine:
         self.arena: int | None = None
         self.keys: list[bytes | None] = []  # each data key that it has used
         self.sealed: dict[bytes, list[bytes]] = {}  # how each word looks in each of its blocks
-        self._boot, self._board = 0, bytearray()
+        self._boot, self._board, self._bells = 0, bytearray(), Bells()
         self.host = config.me.machine.encode()  # a test may move the node to another
         self._presence = SimulatedPresence(self.host, [])
 
@@ -210,6 +227,7 @@ class Machine:
         env = Environment(self.config, address, self._boot, end, self.disk, board, self._wall_ms, self.databases.open)
         self.envs[address], env.era, end.era, env.speaks = env, self.era, self.era.number, self.speaks
         env.presence, env.sensors, env.boot_secret = self._presence, self.sensors, self._boot.to_bytes(32)
+        env.bells = HeldBells(self._bells, end, self.world.wires.taps)
         self.world.keep(self.world.loop.start(end.process, self._supervise(env, end.process)))
 
     def _open_store(self, place: str) -> Any:

@@ -3,10 +3,12 @@
 import asyncio
 import random
 from collections import Counter
+from unittest import mock
 
 import pytest
 
 from efface.api import schemas as s
+from efface.base.bells import Bells
 from efface.cluster.control import commands as c
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
@@ -53,10 +55,12 @@ async def test_a_lone_erasure_takes_few_entries_and_wakes_few_processes(shop):
     await shop.other("other").ask("put_tenant", s.TenantSettings(1))  # wakes all, so no wait for the log runs out below
     await asyncio.sleep(1)
     meter = Meter(shop.world)
-    erasure = await shop.erase("ada")
-    await asyncio.sleep(2.5)  # with no question after its status, each of which may wait for the bundle too
+    with mock.patch.object(Bells, "ring", autospec=True, side_effect=Bells.ring) as ring:
+        erasure = await shop.erase("ada")
+        await asyncio.sleep(2.5)  # with no question after its status, each of which may wait for the bundle too
     assert meter.entries() <= 12 and meter.entries(c.Bundled) == 1
-    assert meter.calls["store", "Follow"] <= 3 and not meter.calls["serve", "Follow"]
+    assert ring.call_count <= 3 and not meter.calls["serve", "Follow"]
+    assert meter.calls["store", "Follow"] <= 3 * SHAPE["stores"]  # a bell renews no wait, so each may run out once
     assert meter.calls["log", "AppendToBundle"] <= 3  # the tombstone, the reached records and the completion
     assert (await shop.ask("get_erasure", id=erasure)).state == "complete"
     for machine in shop.world.machines.values():  # a store that has been left asleep does not count as lagging
@@ -75,7 +79,7 @@ def test_a_burst_shares_entries_announcements_and_the_bundle_within_the_limit_on
         assert took_s[990] < 0.075 and entries < 260
         assert calls["log", "AppendToBundle"] + calls["serve", "AwaitBundle"] <= entries
         assert calls["log", "Announce"] + calls["serve", "Announce"] <= 3 * entries
-        assert calls["store", "Follow"] + calls["serve", "Follow"] + calls["coordinator", "Follow"] < 5 * entries
+        assert calls["store", "Follow"] + calls["serve", "Follow"] + calls["coordinator", "Follow"] < 2 * entries
 
     script()
 
