@@ -19,7 +19,8 @@ async def summarised(clients):
 
 
 async def left_of(clients, record, artifact):
-    return bool(await insist(lambda: clients.get_record(record))), bool(await clients.get_artifact(artifact))
+    has_record = bool(await insist(lambda: clients.get_record(record)))
+    return has_record, bool(await insist(lambda: clients.get_artifact(artifact)))
 
 
 def state_of(clients):
