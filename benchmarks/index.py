@@ -11,6 +11,7 @@ import json
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 from typing import TypeVar
 
 import click
@@ -21,6 +22,8 @@ from efface.bench.workload import CHUNKS_PER_RECORD, Records, Workload, record_i
 from efface.engine.index.arena import create_arena
 from efface.engine.index.reader import IndexReader, Query, Work
 from efface.engine.index.writer import IndexHeap, SliceIndex
+from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.reader import ChunkReader
 
 T = TypeVar("T")
 DETAIL = encode_detail(RecordDetail(["person"], [], b"{}"))
@@ -57,13 +60,6 @@ def entries(block: Records) -> list[tuple[Item, range]]:
         rows = slice(place * CHUNKS_PER_RECORD, (place + 1) * CHUNKS_PER_RECORD)
         made.append((Item(head, Body(record_id(number), "chunk", chunks[rows], DETAIL)), range(1, 5)))
     return made
-
-
-class NoDisk:
-    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> None:
-        raise RuntimeError("this benchmark keeps everything in memory")
-
-    metas = read_all
 
 
 async def load(workload: Workload, heap: IndexHeap) -> list[SliceIndex]:
@@ -170,7 +166,7 @@ def main(chunks: int, tenants: int, dim: int) -> None:
     async def run() -> None:
         workload, arena = Workload(chunks, tenants, dim), create_arena(1, 1, 0)
         slices = await load(workload, IndexHeap(arena, 0, at_once))
-        reader = IndexReader(arena, 0, NoDisk())
+        reader = IndexReader(arena, 0, ChunkReader(Path(), Cipher(None)))  # every row is in memory
         searches(workload, reader)
         recall(workload, reader)
         await erase(workload, slices)

@@ -29,11 +29,18 @@ class Reads:
     def __init__(self) -> None:
         self.locators: set[int] = set()
 
-    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> list[Any]:
-        self.locators.update(locators)
-        return [None] * len(locators)
+    def fetch(self, asked: Any, may_wait: bool) -> None:
+        for reads in asked:
+            self.locators.update(reads.locators)
+            reads.blocks = [b""] * len(reads.locators)
 
-    metas = read_all
+    def chunks_in(self, reads: Any) -> list[Any]:
+        return [None] * len(reads.locators)
+
+    metas_in = chunks_in
+
+    def unwiped_buffers(self) -> int:
+        return 0
 
 
 class Truth:

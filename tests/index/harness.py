@@ -5,7 +5,7 @@ import json
 import math
 import os
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -16,7 +16,7 @@ from efface.engine.index.arena import create_arena
 from efface.engine.index.reader import IndexReader, Query
 from efface.engine.index.writer import IndexHeap, SliceIndex
 from efface.engine.storage.frames import meta_of
-from efface.engine.storage.reader import StoredChunk
+from efface.engine.storage.reader import Reads, StoredChunk
 
 T = TypeVar("T")
 
@@ -70,14 +70,20 @@ class Shelves:
     is_cold: bool = False
     by_origin: dict[int, bytes] = field(default_factory=dict)
 
-    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> list[StoredChunk | None]:
-        if self.is_cold and not may_wait:
-            raise BlockingIOError
-        self.reads, self.calls = self.reads + len(locators), self.calls + 1
-        return [self.chunks[locator] for locator in locators]
+    def fetch(self, asked: Iterable[Reads], may_wait: bool) -> None:
+        self.calls += 1
+        for reads in asked if may_wait or not self.is_cold else ():
+            reads.blocks = [b""] * len(reads.locators)
 
-    def metas(self, folder: str, origins: list[int], may_wait: bool) -> list[bytes | None]:
-        return list(map(self.by_origin.get, origins))
+    def chunks_in(self, reads: Reads) -> list[StoredChunk | None]:
+        self.reads += len(reads.locators)
+        return [self.chunks[locator] for locator in reads.locators]
+
+    def metas_in(self, reads: Reads) -> list[bytes | None]:
+        return list(map(self.by_origin.get, reads.locators))
+
+    def unwiped_buffers(self) -> int:
+        return 0
 
     def vectors(self, locators: list[int]) -> list[bytes | None]:
         return [self.chunks[locator].vector for locator in locators]

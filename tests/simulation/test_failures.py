@@ -24,7 +24,7 @@ REQUESTS = {
     "a suggestion": ([(View, "suggest")], ("suggest", "t", s.Suggest("h"))),
     "a preview": ([(View, "tagged")], ("preview", "t", s.Preview([s.Target(subject="ada@example.com")]))),
     "another node's search": (
-        [(IndexReader, "search_plain"), (IndexReader, "search"), (IndexReader, "gather")],
+        [(IndexReader, "search_plain"), (IndexReader, "searching"), (IndexReader, "gathering")],
         ("search", "t", s.Search(text="hello")),
     ),
 }

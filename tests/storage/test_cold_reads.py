@@ -1,61 +1,150 @@
-"""Chunks that are not in the page cache are all asked for before any is awaited."""
+"""Blocks come out alike from the page cache, through it and past it, and wherever the system refuses one of those."""
 
+import ctypes
+import errno
+import os
+import platform
+import struct
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from efface.base.disk import RealDisk
+from efface.engine.storage import spans
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.reader import ChunkReader
+from efface.engine.storage.reader import ChunkReader, Reads
 from efface.engine.storage.segment_store import SegmentStore
+from efface.engine.storage.spans import FileSpans, Spans
 from tests.fakes.disk import MemoryDisk
 from tests.storage.test_segment_store import FOLDER, shapes
 
+CIPHER, DATA = Cipher(bytes(32)), bytes(range(251)) * 4000
+PREADV2, IO_SETUP, IO_GETEVENTS, IO_SUBMIT = 327, 206, 208, 209  # on x86-64
 
-@pytest.fixture
-def stored():
-    store = SegmentStore(disk := MemoryDisk(), FOLDER, cipher := Cipher(bytes(32)))
+
+def stored(disk):
+    store = SegmentStore(disk, FOLDER, CIPHER)
     list(store.load())
-    locators, reader = [locator for own in store.put(shapes()) for locator in own], ChunkReader(disk, cipher)
-    warm = reader.read_all(FOLDER, locators, may_wait=True)
-    assert all(warm)
-    return disk, reader, locators, warm
+    locators = [locator for own in store.put(shapes()) for locator in own]
+    chunks = ChunkReader(disk, CIPHER).read_all(FOLDER, locators)
+    assert all(chunks)
+    return locators, chunks
 
 
-def test_cold_chunks_are_asked_for_together_and_awaited_only_if_allowed(stored, monkeypatch):
-    disk, reader, locators, warm = stored
-    read, steps = disk.read, []
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_blocks_of_every_shape_are_read_natively(tmp_path, is_direct):
+    locators, chunks = stored(disk := RealDisk(tmp_path))
+    reader = ChunkReader.for_searches(disk, CIPHER)
+    for _ in range(2):  # at first no file is open
+        asked = [Reads(FOLDER, locators[at : at + 300], [], is_direct) for at in range(0, len(locators), 300)]
+        reader.fetch(asked, may_wait=False)
+        reader.fetch(asked, may_wait=True)
+        assert [chunk for reads in asked for chunk in reader.chunks_in(reads)] == chunks
+    assert not reader.unwiped_buffers()
+
+
+def test_cold_blocks_are_asked_for_once_and_together_and_awaited_only_if_allowed(monkeypatch):
+    locators, chunks = stored(disk := MemoryDisk())
+    reader, read, steps = ChunkReader(disk, CIPHER), disk.read, []
     monkeypatch.setattr(disk, "read_cached", lambda *_: steps.append("ask") or b"")
     monkeypatch.setattr(disk, "read", lambda *given: steps.append("wait") or read(*given))
-    with pytest.raises(BlockingIOError):
-        reader.read_all(FOLDER, locators, may_wait=False)
-    assert steps == ["ask"] * (len(locators) + 401)
+    reader.fetch([reads := Reads(FOLDER, locators, [])], may_wait=False)
+    assert (steps, reads.is_done) == (["ask"] * len(locators), False)
     steps.clear()
-    assert reader.read_all(FOLDER, locators, may_wait=True) == warm
-    assert steps.index("wait") == len(locators)
+    reader.fetch([reads], may_wait=True)
+    assert (reader.chunks_in(reads), steps.index("wait")) == (chunks, len(locators))
 
 
-def test_a_disk_that_answers_soon_is_polled_and_not_awaited(stored, monkeypatch):
-    disk, reader, locators, warm = stored
-    locators, warm = locators[:3], warm[:3]  # a huge block, as some of the rest are, always goes to the thread
-    read, asked = disk.read, Counter()
+def test_a_slice_is_read_past_the_cache_only_while_that_mostly_lacks_it(monkeypatch):
+    def ways():
+        asked = [Reads(FOLDER, locators[:30], []) for _ in range(160)]
+        for reads in asked:
+            reader.fetch([reads], may_wait=False)
+            reader.fetch([reads], may_wait=True)
+        return Counter(reads.is_direct for reads in asked[80:])
 
-    def read_at_third_try(path, offset, length):
-        asked[path, offset] += 1
-        return read(path, offset, length) if asked[path, offset] >= 3 else b""
-
-    monkeypatch.setattr(disk, "read_cached", read_at_third_try)
-    monkeypatch.setattr(disk, "read", None)
-    for _ in range(50):
-        asked.clear()
-        assert reader.read_all(FOLDER, locators, may_wait=False) == warm
+    locators, _ = stored(disk := MemoryDisk())
+    reader = ChunkReader(disk, CIPHER)
+    with monkeypatch.context() as patch:
+        patch.setattr(disk, "read_cached", lambda *_: b"")
+        assert ways() == {True: 75, False: 5}
+    assert ways() == {False: 80}
 
 
-def test_a_slow_disk_is_hardly_polled_again(stored, monkeypatch):
-    disk, reader, locators, _ = stored
-    asked = []
-    monkeypatch.setattr(disk, "read_cached", lambda *given: asked.append(given) or b"")
-    for _ in range(2):
-        asked.clear()
-        with pytest.raises(BlockingIOError):
-            reader.read_all(FOLDER, locators, may_wait=False)
-    assert len(asked) == len(locators) + 21
+def test_a_reader_with_no_key_yet_finds_nothing():
+    locators, _ = stored(disk := MemoryDisk())
+    assert ChunkReader(disk, lambda _: None).read_all(FOLDER, locators[:2]) == [None, None]
+
+
+@pytest.fixture
+def files(tmp_path):
+    (tmp_path / "file").write_bytes(DATA)
+    return FileSpans(tmp_path)
+
+
+def check_every_way(files, data=DATA):
+    offsets = [*range(1, len(data), 3001), len(data) - 7, len(data) + 5]
+    count = len(offsets) + 1
+    asked = Spans(["file"] * len(offsets) + ["none"], [*offsets, 0], [2000] * count, [0] * count)
+    expected = [data[at : at + 2000] for at in offsets] + [b""]
+    assert all(found in (b"", own) for found, own in zip(files.cached(asked), expected, strict=True))
+    for _ in range(3):
+        assert files.read_directly(asked) == expected
+    assert files.read(asked, [0]) == expected
+    assert not files.unwiped_buffers()
+
+
+def test_spans_are_read_as_asked_and_from_the_file_that_has_the_name_now(files, tmp_path):
+    check_every_way(files)
+    RealDisk(tmp_path).remove("file")
+    (tmp_path / "file").write_bytes(DATA[::-1])
+    check_every_way(files, DATA[::-1])
+
+
+def test_the_loop_opens_no_file_and_a_groups_first_miss_ends_it(files):
+    asked = Spans(["file", "none", "file", "file"], [0] * 4, [3] * 4, [0, 0, 0, 1])
+    assert files.cached(asked) == [b""] * 4
+    files.read(asked, [0, 0])
+    assert files.cached(asked) in ([DATA[:3], b"", b"", DATA[:3]], [b""] * 4)  # some file systems cannot tell
+
+
+def test_a_buffer_that_keeps_what_was_read_is_found(files, monkeypatch):
+    class Unwiping:
+        def __getattr__(self, name, lib=spans.lib):
+            return (lambda *_: None) if name == "wipe_room" else getattr(lib, name)
+
+    monkeypatch.setattr(spans, "lib", Unwiping())
+    files.read(Spans(["file"], [1], [3], [0]), [0])
+    assert files.unwiped_buffers() == 1
+
+
+def test_a_file_system_with_no_direct_reads_is_read_through_its_cache(files, monkeypatch):
+    def open_(path, flags, real=os.open):
+        if flags & os.O_DIRECT:
+            raise OSError(errno.EINVAL, "Invalid argument")
+        return real(path, flags)
+
+    monkeypatch.setattr(os, "open", open_)
+    check_every_way(files)
+
+
+def refuse_to_this_thread(calls, error):
+    """As a container's seccomp profile does."""
+    steps = [(0x20, 0, 0, 0)]
+    for call in calls:
+        steps += (0x15, 0, 1, call), (0x06, 0, 0, 0x50000 | error)
+    steps.append((0x06, 0, 0, 0x7FFF0000))
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    prctl = ctypes.CDLL(None).prctl
+    if prctl(38, 1, 0, 0, 0) or prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(code)), 0, 0):
+        pytest.skip("this system has no seccomp")
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers of the system calls are x86-64's")
+@pytest.mark.parametrize("error", [errno.EPERM, errno.ENOSYS, errno.EOPNOTSUPP, errno.EINVAL])
+@pytest.mark.parametrize("calls", [[PREADV2], [IO_SETUP], [IO_SUBMIT], [IO_GETEVENTS], [PREADV2, IO_SETUP]])
+def test_all_is_read_where_system_calls_are_refused(files, calls, error):
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(refuse_to_this_thread, calls, error).result()
+        thread.submit(check_every_way, files).result()

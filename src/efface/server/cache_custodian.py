@@ -1,7 +1,8 @@
 """A serving process as a custodian: of its result cache, and of the buffers in which its searches wrote their hits.
 
-The purge first waits for a long search of the tenant that is under way. No later step waits, so no other search runs
-between the purge and the verification, and the verifier can ask for nothing at all.
+The purge first waits for the tenant's searches that are parked, and for a long one that is under way. No later step
+waits, so no other search runs between the purge and the verification, and the verifier can ask for nothing at all.
+Only searches that were parked since it began may be left: they passed the gate after the tombstone.
 """
 
 from efface.cluster.control.follower import StateFollower
@@ -28,17 +29,19 @@ class CacheCustodian:
     def _owes(self, debt: Debt, tenant: bytes) -> bool:
         return debt.shard in self._follower.state.tenants[tenant].shards if debt.whole else tenant in debt.erasures
 
-    async def verify_from(self, debt: Debt) -> None:
-        """It needs none."""
+    async def verify_from(self, debt: Debt) -> int:
+        return self._index.parking.count
 
     async def purge(self, debt: Debt) -> None:
         """The tombstone dropped these tenants' entries, but a write that came after it may have taken more."""
+        await self._index.parking.outlast(lambda tenant: self._owes(debt, tenant))
         await self._long.outlast(lambda tenant: self._owes(debt, tenant))
         for tenant in self._cache.tenants():
             if self._owes(debt, tenant):
                 self._cache.drop(tenant)
         self._index.wipe()
 
-    async def verify(self, debt: Debt, baseline: None) -> Clean | Leftovers:
+    async def verify(self, debt: Debt, baseline: int) -> Clean | Leftovers:
         entries = sum(self._owes(debt, tenant) for tenant in self._cache.tenants())
-        return verdict(debt, {"cache": entries, "buffer": self._index.unwiped_buffers()})
+        parked = self._index.parking.holding(lambda tenant: self._owes(debt, tenant), baseline)
+        return verdict(debt, {"cache": entries, "buffer": self._index.unwiped_buffers() + parked})

@@ -1,6 +1,7 @@
 """Searches for other nodes. They wait in the same queue as this node's own, and pass the gate when their turn comes."""
 
 import asyncio
+from collections.abc import Callable
 from functools import partial
 from itertools import compress
 from typing import Any
@@ -11,12 +12,12 @@ from efface.base.errors import Unavailable
 from efface.base.failures import failure_of
 from efface.cluster.control.model import Tenant
 from efface.engine.query import Gathered, Query, TooLong
-from efface.engine.search import LocalIndex
+from efface.engine.search import LocalIndex, Parked
 from efface.gate.gate import Standings, carried
 from efface.server.fair_queue import FairQueue
 from efface.server.forwarding import is_plain, pass_on
 from efface.server.front import Front
-from efface.server.local_shards import LAG_POLLS, LocalShards
+from efface.server.local_shards import LAG_POLLS, LocalShards, resumed_share
 from efface.server.scatter import GATHER_S, Gather, Share
 
 GATHER_LAG_POLLS = 1200  # longer than a store's longest step, in which all replicas may be at once
@@ -63,6 +64,7 @@ class Gatherer:
 
     def search_together(self, gatherings: list[Gathering]) -> None:
         at, standings = carried(max([each.call.position for each in gatherings])), Standings()
+        parked: dict[int, Parked] = {}
         try:
             passed = [
                 (each, view)
@@ -72,25 +74,42 @@ class Gatherer:
                 and max(tenant.model_at, tenant.language_at, tenant.moved_at) <= each.call.position
                 and (view := self._index.view(at, each.key, tenant, each.call.shards, standings))
             ]
-            found = self._index.search_plain([(view, each.call.query) for each, view in passed]) if passed else []
+            gated = [(view, each.call.query) for each, view in passed]
+            found = self._index.search_plain(gated, parked) if gated else []
             for (each, _), hits in compress(zip(passed, found, strict=True), found):
                 self._local.count_whole([each.key])
                 each.reply.set_result(Share(each.call.shards, hits=hits))
         except Exception as error:  # one of them will meet it again, and answer for it
             failure_of(error, "a batch of searches")
-        self._queue.add([Gathering(each.key, each.call, each.reply) for each in gatherings if not each.reply.done()])
+        left = []
+        for each in gatherings:
+            if own := parked.get(id(each.call.query)):
+                self._local.count_whole([each.key])
+                self._park(each, own)
+            elif not each.reply.done():
+                left.append(Gathering(each.key, each.call, each.reply))
+        self._queue.add(left)
 
     def search_alone(self, gathering: Gathering) -> None:
+        at, tenant = carried((call := gathering.call).position), self._state.tenants[gathering.key]
+        self._settle(
+            gathering, partial(self._local.share, at, call.tenant, tenant, call.shards, call.query, call.whole)
+        )
+
+    def _park(self, gathering: Gathering, parked: Parked) -> None:
+        outcome, view = parked.outcome, parked.view
+        outcome.add_done_callback(lambda _: self._settle(gathering, partial(resumed_share, view, outcome)))
+        gathering.reply.add_done_callback(lambda _: outcome.cancel())
+
+    def _settle(self, gathering: Gathering, share: Callable[[], Share]) -> None:
         if (reply := gathering.reply).done():
             return
-        at, tenant = carried((call := gathering.call).position), self._state.tenants[gathering.key]
+        call = gathering.call
         try:
             try:
-                share = _overtaken(call, tenant)
-                reply.set_result(
-                    share
-                    or self._to_send(self._local.share(at, call.tenant, tenant, call.shards, call.query, call.whole))
-                )
+                reply.set_result(_overtaken(call, self._state.tenants[gathering.key]) or self._to_send(share()))
+            except Parked as parked:
+                self._park(gathering, parked)
             except TooLong:
                 long = self._local.long.run(call.tenant, partial(self._gather_long, call), GATHER_S / 2)
                 long.add_done_callback(partial(pass_on, reply))

@@ -6,8 +6,8 @@ from collections.abc import Sequence
 
 from efface.base.read_index import ReadIndex
 from efface.cluster.control.model import Tenant
-from efface.engine.query import Query
-from efface.engine.search import Finished, LocalIndex, SearchView
+from efface.engine.query import Query, TooLong
+from efface.engine.search import Finished, LocalIndex, Outcome, SearchView
 from efface.gate.gate import Verdict
 from efface.placement.load import CountSearches, SliceId
 from efface.server.front import Front
@@ -65,9 +65,7 @@ class LocalShards:
         found = await self._index.search_long(
             view, query, whole and not query.only_count and len(view.shards) == len(shards)
         )
-        if isinstance(found, Finished):
-            return Share(list(view.shards), hits=found.hits, is_cut=found.is_cut)
-        return Share(list(view.shards), found) if found else Share([])
+        return _share_of(view, found)
 
     def count_whole(self, tenants: list[bytes]) -> None:
         """One search of all the shards of each."""
@@ -85,3 +83,16 @@ class LocalShards:
         self._tally()
         counted, self._searches = self._searches, defaultdict(int)
         return list(counted.items())
+
+
+def resumed_share(view: SearchView, outcome: asyncio.Future[Outcome]) -> Share:
+    """Of a search that was parked. Raises `TooLong` if it is to be made again, as a long one."""
+    if (found := outcome.result()) is None:
+        raise TooLong
+    return _share_of(view, found)
+
+
+def _share_of(view: SearchView, found: Outcome) -> Share:
+    if isinstance(found, Finished):
+        return Share(list(view.shards), hits=found.hits, is_cut=found.is_cut)
+    return Share(list(view.shards), found) if found else Share([])

@@ -33,6 +33,7 @@ NUMBERS = ffi.typeof("uint32_t[]")
 u8, u16, u32, u64, i32 = (
     partial(ffi.from_buffer, ffi.typeof(f"{name}_t[]")) for name in ("uint8", "uint16", "uint32", "uint64", "int32")
 )
+i64 = partial(ffi.from_buffer, ffi.typeof("int64_t[]"))
 
 # Of the rotation. It is the same everywhere, so that no code depends on anybody else's data.
 _SIGNS = np.frombuffer(hashlib.shake_128(b"efface rotation").digest(4 * lib.MAX_DIM), np.uint8) % 2

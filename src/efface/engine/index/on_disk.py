@@ -1,32 +1,44 @@
-"""Finishes a search whose rows are not all in memory. It holds no pin, and reads many rows in each call."""
+"""Finishes a search whose rows are not all in memory.
 
-from collections.abc import Callable, Iterator
-from itertools import groupby
+It holds no pin and does no I/O. It yields the blocks that it needs, and goes on once they have been fetched, so many
+searches can share a call to the disk, and any can wait for it without holding a thread.
+"""
+
+import struct
+from collections.abc import Generator, Iterable
+from itertools import chain, groupby
 from operator import attrgetter
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 from msgspec import Struct
 
 from efface.engine.index.hits import encode_hit, make_hit, with_meta
-from efface.engine.index.kernel import Array, Pointer, ffi, lib
-from efface.engine.index.merging import PRECISE
+from efface.engine.index.kernel import SIGNS, ffi, lib
 from efface.engine.index.payloads import ON_DISK
 from efface.engine.query import TIE, Query, TooLong
-from efface.engine.storage.reader import StoredChunk
+from efface.engine.storage.reader import Reads, StoredChunk
 
 T = TypeVar("T")
+Steps = Generator[list[Reads], None, T]
 
-_BRIEF_READS = 400  # about three milliseconds
-_SCORES = ffi.typeof("int32_t[]")
-_order, _source, _locator = attrgetter("rank", "id"), attrgetter("source"), attrgetter("locator")
+FOUND = struct.Struct("q4Q")  # as in native/api.h
+_ROUND_READS = 400  # about two milliseconds
+_BRIEF_READS = 600
+_NO_RANK = -(1 << 63)
+_SCORES, _FOUNDS = ffi.typeof("int32_t[]"), ffi.typeof("Found[]")
+_order, _source = attrgetter("rank", "id"), attrgetter("source")
 
 
 class Chunks(Protocol):
     """As `ChunkReader`."""
 
-    def read_all(self, folder: str, locators: list[int], may_wait: bool) -> list[StoredChunk | None]: ...
+    def fetch(self, asked: Iterable[Reads], may_wait: bool) -> None: ...
 
-    def metas(self, folder: str, origins: list[int], may_wait: bool) -> list[bytes | None]: ...
+    def chunks_in(self, reads: Reads) -> list[StoredChunk | None]: ...
+
+    def metas_in(self, reads: Reads) -> list[bytes | None]: ...
+
+    def unwiped_buffers(self) -> int: ...
 
 
 class Row(Struct, gc=False):
@@ -40,70 +52,102 @@ class Row(Struct, gc=False):
     chunk: StoredChunk | None = None
 
 
-class DiskRows:
-    """Of one search, which must be the reader's last. If it is brief, it raises `TooLong` rather than wait."""
+class Estimates(NamedTuple):
+    """The rows on disk that may be among the nearest."""
 
-    def __init__(self, reader: Pointer, chunks: Chunks, folders: list[bytes], is_brief: bool) -> None:
-        self._reader, self._chunks, self._folders, self._is_brief, self._reads = reader, chunks, folders, is_brief, 0
+    found: bytearray  # as the kernel lists them, in no order
+    wanted: int  # of the nearest
+    error: float
+
+
+def finish(steps: Steps[T], chunks: Chunks, may_wait: bool) -> T:
+    """On this thread. Raises `TooLong` if it must wait for the disk, and may not."""
+    try:
+        while True:
+            chunks.fetch(asked := next(steps), may_wait)
+            if not all(reads.is_done for reads in asked):
+                raise TooLong
+    except StopIteration as end:
+        found: T = end.value
+        return found
+
+
+class DiskRows:
+    """Of one search. If that is brief, it raises `TooLong` rather than read many."""
+
+    def __init__(self, chunks: Chunks, folders: list[str], is_brief: bool) -> None:
+        self._chunks, self._folders, self._is_brief, self._reads = chunks, folders, is_brief, 0
         self.missed = False  # a row could not be read
         self.is_cut = False  # as in `Gathered`
 
-    def nearest(self, best: list[Row], estimates: Array, query: Query) -> list[Row]:
+    def nearest(self, best: list[Row], estimates: Estimates, query: Query) -> Steps[list[Row]]:
         """Adds to the rows that were scored in memory. It reads in rounds, until no estimate can reach the answer."""
-        work, first = self._reader.work, 0
-        wanted, lowness = work.nearest.room, -estimates["rank"]
-        end = 2 * wanted
-        while first < len(estimates):
-            if len(best) == wanted:
-                least = lib.less_error((best[-1].rank >> 32) * lib.ONE // PRECISE, work.error)
-                end = min(end, int(lowness.searchsorted(-(least << 32), "right")))
-            if end <= first:
+        found, wanted, error = estimates
+        listed, first, most = ffi.from_buffer(_FOUNDS, found), 0, 2 * wanted
+        while first < len(listed):
+            last = best[-1].rank if len(best) == wanted else _NO_RANK
+            if not (count := lib.take_best(listed + first, len(listed) - first, most, last, error)):
                 return best
-            rows = sorted(best + self._scored(estimates[first:end], query), key=_order)
-            best = sorted({row.identity: row for row in rows}.values(), key=_order, reverse=True)[:wanted]
-            first, end = end, end + min(2 * end, max(wanted, _BRIEF_READS))
-        self.is_cut = len(estimates) == lib.MAX_ON_DISK
+            some = FOUND.iter_unpack(found[first * FOUND.size : (first := first + count) * FOUND.size])
+            rows = [Row(rank, id_, id_, at >> 48, place - ON_DISK, origin) for rank, at, place, origin, id_ in some]
+            yield (asked := self._ask(rows, False))
+            best = sorted(best + self._scored(self._given_chunks(rows, asked), query), key=_order, reverse=True)
+            if query.collapse or len(self._folders) > 1:  # two slices hold a record while it moves between them
+                best = sorted({row.identity: row for row in reversed(best)}.values(), key=_order, reverse=True)
+            del best[wanted:]
+            most = min(2 * first, max(wanted, _ROUND_READS))
+        self.is_cut = len(listed) == lib.MAX_ON_DISK
         return best
 
-    def _scored(self, estimates: Array, query: Query) -> list[Row]:
-        size, rows, vectors = len(query.vector or b""), [], []
-        unread = [
-            Row(rank, id_, id_, at >> 48, place - ON_DISK, origin)
-            for rank, at, place, origin, id_ in estimates.tolist()
-        ]
-        for row, chunk in self._read(self._chunks.read_all, unread, _locator):
-            if chunk and chunk.vector and len(chunk.vector) == size:
-                row.chunk, row.identity = chunk, (row.id + chunk.index * query.collapse) % (1 << 64)
-                rows.append(row)
-                vectors.append(chunk.vector)
-        lib.score_vectors(self._reader, b"".join(vectors), len(rows), size // 4, scores := ffi.new(_SCORES, len(rows)))
-        for row, score in zip(rows, scores, strict=True):
-            row.rank = score << 32 | row.rank & TIE
-        return rows
-
-    def complete(self, rows: list[Row]) -> None:
+    def complete(self, rows: list[Row]) -> Steps[None]:
         """Gives each its whole hit, or an empty one if that cannot be read."""
-        lacking = [row for row in rows if not row.hit]
-        for row, chunk in self._read(self._chunks.read_all, [row for row in lacking if not row.chunk], _locator):
-            row.chunk = chunk
-        for row in lacking:
-            if own := row.chunk:
+        unread = [row for row in rows if not (row.hit or row.chunk)]
+        described = [row for row in rows if row.origin >= ON_DISK]
+        chunks, metas = self._ask(unread, False), self._ask(described, True)
+        if chunks or metas:
+            yield chunks + metas
+            self._given_chunks(unread, chunks)
+        for row in rows:
+            if (own := row.chunk) and not row.hit:
                 row.hit = encode_hit(make_hit(own.label, own.id, own.version, own.index, own.text, own.revision))
-        unread = [row for row in rows if row.hit and row.origin >= ON_DISK]
-        for row, meta in self._read(self._chunks.metas, unread, lambda row: row.origin - ON_DISK):
-            row.hit = b"" if meta is None else with_meta(row.hit, meta)
+        for row, meta in zip(described, chain.from_iterable(map(self._chunks.metas_in, metas)), strict=True):
+            self.missed |= meta is None
+            row.hit = b"" if meta is None or not row.hit else with_meta(row.hit, meta)
 
-    def _read(
-        self, read: Callable[[str, list[int], bool], list[T | None]], rows: list[Row], place_of: Callable[[Row], int]
-    ) -> Iterator[tuple[Row, T | None]]:
+    def _ask(self, rows: list[Row], for_meta: bool) -> list[Reads]:
+        """It puts the rows in the order of the reads."""
+        if not rows:
+            return []
         self._reads += len(rows)
         if self._is_brief and self._reads > _BRIEF_READS:
             raise TooLong
-        for source, group in groupby(sorted(rows, key=_source), _source):
-            some = list(group)
-            try:
-                found = read(self._folders[source].decode(), list(map(place_of, some)), not self._is_brief)
-            except BlockingIOError:
-                raise TooLong from None
-            self.missed |= None in found
-            yield from zip(some, found, strict=True)
+        groups: Iterable[tuple[int, Iterable[Row]]] = [(0, rows)]
+        if len(self._folders) > 1:
+            rows.sort(key=_source)
+            groups = groupby(rows, _source)
+        return [
+            Reads(self._folders[source], [row.origin - ON_DISK if for_meta else row.locator for row in some], [])
+            for source, some in groups
+        ]
+
+    def _given_chunks(self, rows: list[Row], asked: list[Reads]) -> list[Row]:
+        for row, chunk in zip(rows, chain.from_iterable(map(self._chunks.chunks_in, asked)), strict=True):
+            row.chunk = chunk
+            if chunk is None:
+                self.missed = True
+        return rows
+
+    def _scored(self, rows: list[Row], query: Query) -> list[Row]:
+        """Those that have a vector like the query's."""
+        size, scored, vectors = len(query.vector or b""), [], []
+        for row in rows:
+            if (chunk := row.chunk) and (vector := chunk.vector) and len(vector) == size:
+                scored.append(row)
+                vectors.append(vector)
+                if query.collapse:
+                    row.identity = (row.id + chunk.index) % (1 << 64)
+        scores = ffi.new(_SCORES, len(scored))
+        lib.score_vectors(query.vector, b"".join(vectors), len(scored), size // 4, SIGNS, scores)
+        for row, score in zip(scored, scores, strict=True):
+            row.rank = score << 32 | row.rank & TIE
+        return scored

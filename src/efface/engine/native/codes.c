@@ -139,11 +139,12 @@ __attribute__((noinline)) int32_t fine_score(const char *fine, const float *turn
     return fabsf(sum * scale) < 1.5f * PRECISE ? sum * scale : 0;
 }
 
-void score_vectors(const Reader *reader, const char *vectors, uint32_t count, uint32_t dim, int32_t *scores) {
-    float turned[MAX_DIM], fine[MAX_DIM / 2 + 1];
+void score_vectors(const char *query, const char *vectors, uint32_t count, uint32_t dim, const float *signs, int32_t *scores) {
+    float asked[MAX_DIM], turned[MAX_DIM], fine[MAX_DIM / 2 + 1];
+    rotate(query, dim, signs, asked);
     FOR(i, count) {
-        rotate(vectors + 4 * i * dim, dim, reader->signs, turned), encode_fine(turned, dim, (char *)fine);
-        scores[i] = fine_score((char *)fine, reader->work->turned, dim);
+        rotate(vectors + 4 * i * dim, dim, signs, turned), encode_fine(turned, dim, (char *)fine);
+        scores[i] = fine_score((char *)fine, asked, dim);
     }
 }
 

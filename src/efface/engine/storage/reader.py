@@ -5,10 +5,11 @@ it, and a segment store that is made again names its files from a new random sta
 """
 
 import struct
-from collections.abc import Callable, Sequence
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from functools import lru_cache
 from pathlib import Path
-from typing import Any
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -27,15 +28,17 @@ from efface.engine.storage.frames import (
     meta_of,
 )
 from efface.engine.storage.layout import MAX_FILE_BYTES, segment_name
+from efface.engine.storage.spans import DiskSpans, FileSpans, SpanReader, Spans
 
 _FIRST_READ_BYTES = BLOCK_BYTES + 256
 _MOST_FIRST_READ_BYTES = 20 << 10
-_BAD = OSError, InvalidTag, IndexError, struct.error, msgspec.DecodeError
-_TRUSTED_BLOCK_BYTES = 1 << 17
-_MOST_POLLS = 400  # in vain, for one call: one to two milliseconds
-_POLLS_EARNED = 20  # by each call after they have run out, so that a slow disk is hardly polled
+_BAD = InvalidTag, IndexError, struct.error, msgspec.DecodeError
+_BRIEF_BLOCK_BYTES = 1 << 17
+# A slice that mostly misses the page cache is read past it, for less CPU. A few turns still try it, and fill it.
+_MOSTLY_MISSED, _TURNS_A_SAMPLE, _REMEMBERED_READS = 0.5, 16, 64
 _PLACE_MASK = (1 << PLACE_BITS) - 1
 _OFFSET_MASK = MAX_FILE_BYTES - 1
+_prefix, _length = BLOCK_PREFIX.unpack_from, struct.Struct("<I").unpack_from
 
 
 class StoredChunk(Struct, frozen=True, gc=False):
@@ -53,72 +56,136 @@ def _path(folder: str, segment: int) -> str:
     return f"{folder}/{segment_name(segment)}"
 
 
+class Reads(Struct, gc=False):
+    """Some blocks of one slice that a search needs."""
+
+    folder: str
+    locators: list[int]
+    blocks: list[bytes]  # as far as they have been read, still sealed. Empty for one that cannot be
+    is_direct: bool | None = None  # whether they go past the page cache, once that is decided
+
+    @property
+    def is_done(self) -> bool:
+        return len(self.blocks) == len(self.locators)
+
+
+class _Habits(Struct, gc=False):
+    """What the reads of one slice have shown."""
+
+    size: int = _FIRST_READ_BYTES  # to read at first, before a block's length is known
+    missed: float = 0.0  # the share of its recent reads that the page cache lacked
+    turns: int = 0
+
+    def goes_direct(self) -> bool:
+        self.turns += 1
+        return self.missed > _MOSTLY_MISSED and self.turns % _TURNS_A_SAMPLE != 0
+
+    def note(self, reads: int, misses: int) -> None:
+        self.missed += (misses - reads * self.missed) / max(reads, _REMEMBERED_READS)
+
+
 class ChunkReader:
-    def __init__(self, root: Path | Disk, cipher: Cipher) -> None:
-        self._disk = RealDisk(root) if isinstance(root, Path) else root
-        self._open: Callable[[bytes, Any, None], bytes] = cipher.open
-        self._first_bytes: dict[str, int] = {}  # by folder, for those whose blocks are longer than most
-        self._polls = _MOST_POLLS
+    def __init__(self, files: Path | Disk | FileSpans, cipher: Cipher | Callable[[str], Cipher | None]) -> None:
+        """`cipher` may be asked for each folder, and lack one for now."""
+        disk = RealDisk(files) if isinstance(files, Path) else files
+        self._spans: SpanReader = disk if isinstance(disk, FileSpans) else DiskSpans(disk)
+        self._cipher_of = (lambda _: cipher) if isinstance(cipher, Cipher) else cipher
+        self._habits = defaultdict[str, _Habits](_Habits)
+        self.unwiped_buffers = self._spans.unwiped_buffers
+
+    @classmethod
+    def for_searches(cls, disk: Disk, cipher: Cipher | Callable[[str], Cipher | None]) -> "ChunkReader":
+        """It keeps files and buffers of its own, so a process needs only one."""
+        return cls(FileSpans(disk.root) if isinstance(disk, RealDisk) else disk, cipher)
 
     def read(self, folder: str, locator: int) -> StoredChunk | None:
-        return self.read_all(folder, [locator], may_wait=True)[0]
+        return self.read_all(folder, [locator])[0]
 
-    def read_all(self, folder: str, locators: Sequence[int], may_wait: bool) -> list[StoredChunk | None]:
-        """None for a chunk that is shredded, gone or corrupt. Raises BlockingIOError if it must wait, and may not."""
-        return list(map(_chunk_in, self._opened(folder, locators, may_wait), locators))
-
-    def metas(self, folder: str, origins: Sequence[int], may_wait: bool) -> list[bytes | None]:
-        """The same for the `meta` of the items that begin there."""
-        return list(map(_meta_in, self._opened(folder, origins, may_wait)))
+    def read_all(self, folder: str, locators: list[int]) -> list[StoredChunk | None]:
+        self.fetch([reads := Reads(folder, locators, [])], may_wait=True)
+        return self.chunks_in(reads)
 
     def vectors(self, folder: str, locators: list[int]) -> list[bytes | None]:
-        return [chunk.vector if chunk else None for chunk in self.read_all(folder, locators, may_wait=True)]
+        return [chunk.vector if chunk else None for chunk in self.read_all(folder, locators)]
 
-    def _opened(self, folder: str, locators: Sequence[int], may_wait: bool) -> list[bytes]:
-        """Each one's block, or nothing. The disk is asked for all that it must give before any is awaited."""
-        blocks = [self._cached_block(folder, locator) for locator in locators]
-        self._polls = min(self._polls + _POLLS_EARNED, _MOST_POLLS)
-        finish = self._await_block if may_wait else self._poll_block
-        found = [finish(folder, at) if block is None else block for at, block in zip(locators, blocks, strict=True)]
-        if None in blocks:
-            self._polls = _MOST_POLLS
-        return found
+    def fetch(self, asked: Iterable[Reads], may_wait: bool) -> None:
+        """Gives each the rest of its blocks, or only those that are in memory. Any thread may call it."""
+        usual, direct = list[Reads](), list[Reads]()
+        for reads in asked:
+            if not reads.is_done:
+                if reads.is_direct is None:
+                    reads.is_direct = self._habits[reads.folder].goes_direct()
+                (direct if reads.is_direct else usual).append(reads)
+        if usual:
+            spans, misses = self._spans_of(usual), [0] * len(usual)
+            found = self._spans.read(spans, misses) if may_wait else self._spans.cached(spans)
+            for reads, count, missed in zip(usual, self._share_out(usual, spans, found, may_wait), misses, strict=True):
+                self._habits[reads.folder].note(count, missed)
+        if direct and may_wait:
+            spans = self._spans_of(direct)
+            self._share_out(direct, spans, self._spans.read_directly(spans), may_wait)
 
-    def _cached_block(self, folder: str, locator: int) -> bytes | None:
-        """None if the disk has yet to give it."""
-        path, offset = _path(folder, locator >> SEGMENT_SHIFT), locator >> PLACE_BITS & _OFFSET_MASK
-        size = self._first_bytes.get(folder, _FIRST_READ_BYTES)
-        try:
-            if len(raw := self._disk.read_cached(path, offset, size)) < PREFIX_BYTES:
-                return None
-            length, nonce = BLOCK_PREFIX.unpack_from(raw)
-            if len(raw) == size < length <= _TRUSTED_BLOCK_BYTES:
-                raw = self._disk.read_cached(path, offset, length)
-                self._first_bytes[folder] = min(length + 256, size + size // 4, _MOST_FIRST_READ_BYTES)
-            return self._open(nonce, raw[PREFIX_BYTES:length], None) if length <= len(raw) else None
-        except _BAD:
-            return b""
+    def chunks_in(self, reads: Reads) -> list[StoredChunk | None]:
+        """None for a chunk that is shredded, gone or corrupt."""
+        return list(map(_chunk_in, self._opened(reads), reads.locators))
 
-    def _poll_block(self, folder: str, locator: int) -> bytes:
-        """A fast disk answers in less time than a thread needs to make the search again (journal/cold-reads.md)."""
-        while (block := self._cached_block(folder, locator)) is None:
-            if not self._polls:
-                raise BlockingIOError
-            self._polls -= 1
-        return block
+    def metas_in(self, reads: Reads) -> list[bytes | None]:
+        """The same for the `meta` of the items that begin there."""
+        return list(map(_meta_in, self._opened(reads)))
 
-    def _await_block(self, folder: str, locator: int) -> bytes:
-        path, offset = _path(folder, locator >> SEGMENT_SHIFT), locator >> PLACE_BITS & _OFFSET_MASK
-        size = self._first_bytes.get(folder, _FIRST_READ_BYTES)
-        try:
-            length, nonce = BLOCK_PREFIX.unpack_from(raw := self._disk.read(path, offset, size))
-            if length > len(raw):
-                if length > _TRUSTED_BLOCK_BYTES and offset + length > self._disk.size(path):
-                    return b""
-                raw = self._disk.read(path, offset, length)
-            return self._open(nonce, raw[PREFIX_BYTES:length], None)
-        except _BAD:
-            return b""
+    def _spans_of(self, asked: list[Reads]) -> Spans:
+        spans = Spans()
+        for group, reads in enumerate(asked):
+            folder, locators = reads.folder, reads.locators[len(reads.blocks) :]
+            spans.paths += [_path(folder, locator >> SEGMENT_SHIFT) for locator in locators]
+            spans.offsets += [locator >> PLACE_BITS & _OFFSET_MASK for locator in locators]
+            spans.sizes += [self._habits[folder].size] * len(locators)
+            spans.groups += [group] * len(locators)
+        return spans
+
+    def _share_out(self, asked: list[Reads], spans: Spans, found: list[bytes], may_wait: bool) -> list[int]:
+        """Returns how many blocks each has gained."""
+        short = [at for at, raw in enumerate(found) if len(raw) < PREFIX_BYTES or len(raw) < _length(raw)[0]]
+        if short:
+            short = self._read_longer(asked, spans, found, short, may_wait)
+        counts, start = [], 0
+        for reads in asked:
+            end = start + len(reads.locators) - len(reads.blocks)
+            stop = min(end, short[bisect_left(short, start)]) if short and start <= short[-1] else end
+            reads.blocks += found[start:stop]
+            counts.append(stop - start)
+            start = end
+        return counts
+
+    def _read_longer(
+        self, asked: list[Reads], spans: Spans, found: list[bytes], short: list[int], may_wait: bool
+    ) -> list[int]:
+        """Reads again the blocks that were longer than expected. Returns the places of those that must wait."""
+        most = MAX_FILE_BYTES if may_wait else _BRIEF_BLOCK_BYTES
+        if longer := [at for at in short if len(found[at]) == spans.sizes[at] and _length(found[at])[0] <= most]:
+            for at in longer:
+                habits, length = self._habits[asked[spans.groups[at]].folder], _length(found[at])[0]
+                size, spans.sizes[at] = spans.sizes[at], length
+                habits.size = max(habits.size, min(length + 256, size + size // 4, _MOST_FIRST_READ_BYTES))
+            again = spans.some(longer)
+            read = self._spans.read(again, [0] * len(asked)) if may_wait else self._spans.cached(again)
+            for at, raw in zip(longer, read, strict=True):
+                found[at] = raw
+        whole = {at for at in longer if len(found[at]) == spans.sizes[at]}
+        return [] if may_wait else [at for at in short if at not in whole]
+
+    def _opened(self, reads: Reads) -> list[bytes]:
+        """Each block, or nothing for one that does not open."""
+        if (cipher := self._cipher_of(reads.folder)) is None:
+            return [b""] * len(reads.blocks)
+        opened, open_ = [], cipher.open
+        for raw in reads.blocks:
+            try:
+                length, nonce = _prefix(raw)
+                opened.append(open_(nonce, raw[PREFIX_BYTES:length], None))
+            except _BAD:
+                opened.append(b"")
+        return opened
 
 
 def _chunk_in(plain: bytes, locator: int) -> StoredChunk | None:

@@ -1,0 +1,113 @@
+"""What a search costs one real node whose rows are on disk, with its files in the page cache and out of it.
+
+python experiments/benchmarks/rows_on_disk.py FOLDER [--rate 1000] [--seconds 8] [--kept 1 --kept 0.33 --kept 0]
+
+The first run loads the folder, and later ones, of any commit, use it again. `--kept` is the share of each file that
+stays in the page cache: the rest is dropped four times a second.
+"""
+
+import argparse
+import asyncio
+import base64
+import json
+import os
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+import uvloop
+
+from efface.bench.workload import Workload, tenant_name
+from efface.node.local import LocalCluster, NodeGroup
+
+CHUNKS, TENANTS, DIM, CONNECTIONS = 300_000, 100, 384, 128
+
+
+def load(folder: Path) -> None:
+    with LocalCluster(folder, 1, 1, workers=1, stores=1, index_memory_mb=1) as cluster:
+        cluster.wait_healthy()
+        sizes = f"--chunks {CHUNKS} --tenants {TENANTS} --dim {DIM} --summaries-per-record 0"
+        command = f"-m efface bench --cluster {cluster.client_toml} --stage load --no-snapshot {sizes}"
+        subprocess.run([sys.executable, *command.split()], stdout=subprocess.DEVNULL)
+        cluster.stop()
+
+
+def keep_dropping(folder: Path, kept: float, stop: threading.Event) -> None:
+    files = [path.open("rb") for path in folder.rglob("*.seg")]
+    for file in files:
+        while file.read(1 << 20):
+            pass
+    while kept < 1:
+        for file in files:
+            os.posix_fadvise(file.fileno(), int(kept * file.tell()), 0, os.POSIX_FADV_DONTNEED)
+        if stop.wait(0.25):
+            return
+
+
+async def search(group: NodeGroup, rate: float, seconds: float, extra: dict) -> np.ndarray:
+    """Open loop. Returns each search's latency."""
+    workload, rng, count = Workload(CHUNKS, TENANTS, DIM), np.random.default_rng(), int(rate * seconds)
+    me, idle, latencies = group.configs[0].me, asyncio.Queue(), []
+    for _ in range(CONNECTIONS):
+        idle.put_nowait(await asyncio.open_connection(me.host, me.port))
+
+    async def one(tenant: int, vector: np.ndarray, due_s: float) -> None:
+        body = json.dumps({"vector": base64.b64encode(vector.astype("<f4")).decode()} | extra)
+        head = f"POST /v1/tenants/{tenant_name(tenant)}/search HTTP/1.1\r\nHost: {me.host}:{me.port}\r\n"
+        head += f"Authorization: Bearer {group.token}\r\nContent-Type: application/json\r\nContent-Length: {len(body)}"
+        reader, writer = await idle.get()
+        writer.write(f"{head}\r\n\r\n{body}".encode())
+        answer = (await reader.readuntil(b"\r\n\r\n")).lower()
+        reply = await reader.readexactly(int(answer.partition(b"content-length: ")[2].split()[0]))
+        latencies.append(time.monotonic() - due_s if reply.count(b'"score"') == 10 else np.inf)
+        idle.put_nowait((reader, writer))
+
+    asked = zip(workload.query_tenants(rng, count), workload.query_vectors(rng, count), strict=True)
+    due_s, tasks = time.monotonic(), []
+    for tenant, vector in asked:
+        if (due_s := due_s + rng.exponential(1 / rate)) > time.monotonic() + 0.001:
+            await asyncio.sleep(due_s - time.monotonic())
+        tasks.append(asyncio.create_task(one(tenant, vector, due_s)))
+    await asyncio.gather(*tasks)
+    return np.array(latencies)
+
+
+def cpu_s(group: NodeGroup) -> float:
+    return sum(sum(each.cpu_times()[:2]) for each in psutil.Process(group.pid(0)).children(recursive=True))
+
+
+def main(options: argparse.Namespace) -> None:
+    if not options.folder.exists():
+        load(options.folder)
+    group, extra = NodeGroup(options.folder), json.loads(options.extra)
+    group.start(0)
+    try:
+        group.wait_healthy()
+        for kept in options.kept or (1, 0.33, 0):
+            threading.Thread(target=keep_dropping, args=(options.folder, kept, stop := threading.Event())).start()
+            try:
+                uvloop.run(search(group, options.rate, 2, extra))
+                began_s = cpu_s(group)
+                latencies = uvloop.run(search(group, options.rate, options.seconds, extra))
+                each_us = (cpu_s(group) - began_s) / len(latencies) * 1e6
+            finally:
+                stop.set()
+            p50, p99 = np.quantile(latencies, [0.5, 0.99], method="nearest") * 1e3
+            failed = np.isinf(latencies).mean()
+            print(f"kept {kept}: {each_us:.0f} us, p50 {p50:.1f} ms, p99 {p99:.1f} ms, {failed:.1%} failed", flush=True)
+    finally:
+        group.stop()
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--rate", type=float, default=1000)
+    parser.add_argument("--seconds", type=float, default=8)
+    parser.add_argument("--kept", type=float, action="append")
+    parser.add_argument("--extra", default="{}", help="more fields of each search, as JSON")
+    main(parser.parse_args())

@@ -1,0 +1,89 @@
+/* Many small reads in one call. The `columns` are those of `Spans`, end to end. Each read's bytes end up in `room` from
+   its start, and `got` is their count or -errno. Each loop returns how much of the room it has used. */
+#include "kernel.h"
+#include <errno.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+enum { NO_WAIT = 8 }; /* RWF_NOWAIT */
+/* Linux's iocb and io_event, for a read. */
+typedef struct { uint64_t number, flags; uint32_t operation, file; uint64_t to, bytes, offset, spare[2]; } Submission;
+typedef struct { uint64_t number, submission; int64_t got, spare; } Completion;
+
+typedef struct { const int64_t *files, *offsets, *sizes, *groups; int64_t *starts, *got; } Spans;
+INLINE Spans spans_in(int64_t *at, size_t n) { return (Spans){at, at + n, at + 2 * n, at + 3 * n, at + 4 * n, at + 5 * n}; }
+INLINE int64_t outcome(long got) { return got < 0 ? -errno : got; }
+
+static int64_t read_cached(Spans spans, size_t i, char *to) {
+    struct iovec vector = {to, spans.sizes[i]};
+    return outcome(syscall(SYS_preadv2, spans.files[i], &vector, 1l, spans.offsets[i], 0l, (long)NO_WAIT));
+}
+
+/* Takes what the page cache has. A group ends at its first miss, since each miss has the kernel start a read. */
+uint64_t take_cached(int64_t *columns, size_t total, char *room) {
+    Spans spans = spans_in(columns, total);
+    uint64_t used = 0;
+    FOR(i, total) {
+        bool has_ended = i && spans.groups[i - 1] == spans.groups[i] && spans.got[i - 1] <= 0;
+        spans.got[i] = has_ended ? -EAGAIN : read_cached(spans, i, room + used);
+        spans.starts[i] = used, used += MAX(0, spans.got[i]);
+    }
+    return used;
+}
+
+/* Asks for all that the page cache lacks before it waits for any. Counts each group's misses, where Linux can tell. */
+uint64_t read_through_cache(int64_t *columns, size_t total, char *room, uint32_t *misses) {
+    Spans spans = spans_in(columns, total);
+    uint64_t used = 0;
+    FOR(i, total) {
+        spans.starts[i] = used, spans.got[i] = read_cached(spans, i, room + used), used += spans.sizes[i];
+        misses[spans.groups[i]] += spans.got[i] == -EAGAIN;
+        if (spans.got[i] < spans.sizes[i])
+            posix_fadvise(spans.files[i], spans.offsets[i], spans.sizes[i], POSIX_FADV_WILLNEED);
+    }
+    FOR(i, total)
+        if (spans.got[i] < spans.sizes[i])
+            spans.got[i] = outcome(pread(spans.files[i], room + spans.starts[i], spans.sizes[i], spans.offsets[i]));
+    return used;
+}
+
+/* A context for Linux's asynchronous reads, or 0 if there are none to be had. */
+uint64_t open_queue(void) {
+    uint64_t queue = 0, no_time[2] = {0};
+    if (syscall(SYS_io_setup, (long)QUEUED_READS, &queue)) return 0;
+    if (!syscall(SYS_io_getevents, queue, 0l, 1l, &(Completion){0}, no_time)) return queue;
+    return close_queue(queue), 0;
+}
+
+void close_queue(uint64_t queue) { syscall(SYS_io_destroy, queue); }
+
+/* Of files opened with O_DIRECT. `room` is aligned to the `sector`, and has two more of those for each read. */
+uint64_t read_directly(int64_t *columns, size_t total, char *room, uint64_t queue, uint32_t sector) {
+    Submission submissions[QUEUED_READS], *list[QUEUED_READS];
+    Completion completions[QUEUED_READS];
+    Spans spans = spans_in(columns, total);
+    uint64_t used = 0;
+    for (size_t first = 0, count; (count = MIN(total - first, QUEUED_READS)); first += count) {
+        FOR(j, count) {
+            uint64_t i = first + j, before = spans.offsets[i] % sector;
+            uint64_t bytes = (before + spans.sizes[i] + sector - 1) / sector * sector;
+            *(list[j] = submissions + j) = (Submission){.number = i, .file = spans.files[i], .bytes = bytes,
+                                                        .to = (uintptr_t)room + used, .offset = spans.offsets[i] - before};
+            spans.starts[i] = used + before, spans.got[i] = -EAGAIN, used += bytes;
+        }
+        long begun = syscall(SYS_io_submit, queue, count, list);
+        if (begun < 0) spans.got[first] = -errno;
+        for (long left = begun, ended; left > 0; left -= MAX(0, ended)) { /* a signal may interrupt it */
+            ended = syscall(SYS_io_getevents, queue, left, left, completions, 0l);
+            FOR(j, MAX(0, ended)) {
+                int64_t i = completions[j].number, got = completions[j].got, before = spans.offsets[i] % sector;
+                spans.got[i] = got < 0 ? got : MIN(MAX(0, got - before), spans.sizes[i]);
+            }
+        }
+    }
+    return used;
+}
+
+void wipe_room(char *room, size_t bytes) { memset(room, 0, bytes); }

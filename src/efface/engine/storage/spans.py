@@ -1,0 +1,217 @@
+"""Many small reads of many files in one call: from the page cache alone, through it, or past it.
+
+Where the system refuses a faster way, as a container may, a slower one takes its place (journal/cold-reads.md).
+"""
+
+import errno
+import mmap
+import os
+import resource
+import threading
+from array import array
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import Protocol
+
+import numpy as np
+from msgspec import Struct, field
+
+from efface.base.disk import Disk
+from efface.engine.index.kernel import NUMBERS, Pointer, ffi, i64, lib
+
+_ROOM_BYTES = 4 << 20
+_MOST_OPEN_FILES = 8192  # for each way of reading
+_SECTORS = 512, 4096  # to which a disk may want direct reads aligned
+
+
+class Spans(Struct):
+    """In columns. Those of one group lie together, and groups are numbered from 0."""
+
+    paths: list[str] = field(default_factory=list)
+    offsets: list[int] = field(default_factory=list)
+    sizes: list[int] = field(default_factory=list)
+    groups: list[int] = field(default_factory=list)
+
+    def some(self, places: list[int]) -> "Spans":
+        numbers = [[column[place] for place in places] for column in (self.offsets, self.sizes, self.groups)]
+        return Spans([self.paths[place] for place in places], *numbers)
+
+
+class SpanReader(Protocol):
+    """Each gives a span's bytes: fewer at the end of its file, and none if they cannot be read. Any thread may call."""
+
+    def cached(self, spans: Spans) -> list[bytes]:
+        """It never waits for the disk, and may give up on a group at its first miss."""
+
+    def read(self, spans: Spans, misses: list[int]) -> list[bytes]:
+        """Adds to each group's `misses` the spans that the page cache lacked."""
+
+    def read_directly(self, spans: Spans) -> list[bytes]:
+        """Past the page cache, if that can be done."""
+
+    def unwiped_buffers(self) -> int:
+        """Of those that no read is using."""
+
+
+class DiskSpans:
+    """One by one, through any `Disk`."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+
+    def cached(self, spans: Spans) -> list[bytes]:
+        return [self._read(*span, False) for span in zip(spans.paths, spans.offsets, spans.sizes, strict=True)]
+
+    def read(self, spans: Spans, misses: list[int]) -> list[bytes]:
+        found = self.cached(spans)
+        for place, size in enumerate(spans.sizes):
+            misses[spans.groups[place]] += not found[place]
+            if len(found[place]) < size:
+                found[place] = self._read(spans.paths[place], spans.offsets[place], size, True)
+        return found
+
+    def read_directly(self, spans: Spans) -> list[bytes]:
+        return self.read(spans, _no_misses(spans))
+
+    def unwiped_buffers(self) -> int:
+        return 0
+
+    def _read(self, path: str, offset: int, size: int, may_wait: bool) -> bytes:
+        try:
+            if may_wait and size > _ROOM_BYTES:  # it may be a damaged length
+                size = min(size, self._disk.size(path))
+            return bytes((self._disk.read if may_wait else self._disk.read_cached)(path, offset, size))
+        except OSError:
+            return b""
+
+
+class _File(int):
+    """A descriptor that closes with its last reference, so none is taken from a thread that is using it."""
+
+    def __del__(self, close: Callable[[int], None] = os.close) -> None:
+        close(self)
+
+
+class _Room:
+    """What one call at a time reads into. It is all zeros between calls."""
+
+    def __init__(self, size: int) -> None:
+        self.bytes = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+        self.pointer = ffi.from_buffer(self.bytes)
+        self.queue = 0
+
+    def __del__(self) -> None:
+        if self.queue:
+            lib.close_queue(self.queue)
+
+
+class FileSpans:
+    """In native loops, with descriptors of its own, for which Linux reads nothing ahead."""
+
+    def __init__(self, root: Path) -> None:
+        self._root, self._most_open = root, min(_MOST_OPEN_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 8)
+        self._files: dict[str, _File] = {}
+        self._direct_files: dict[str, _File] = {}
+        self._lock = threading.Lock()
+        self._idle: list[_Room] = []
+        self._sectors = list(_SECTORS)  # those that the disk has not refused
+
+    def cached(self, spans: Spans) -> list[bytes]:
+        file_of = self._files.get  # opening one may wait for the disk
+        return self._call(lib.take_cached, spans, [file_of(path, -1) for path in spans.paths], self._room(spans))[0]
+
+    def read(self, spans: Spans, misses: list[int]) -> list[bytes]:
+        counted = ffi.new(NUMBERS, misses)
+        found = self._through_cache(spans, counted)
+        misses[:] = counted
+        # Another process empties a file before it deletes it, and the name may be in use again.
+        if b"" in found:
+            self._read_again(spans, found, self._files)
+        return found
+
+    def read_directly(self, spans: Spans) -> list[bytes]:
+        if not (sectors := self._sectors) or _bytes_of(spans, sectors[0]) > _ROOM_BYTES:
+            return self.read(spans, _no_misses(spans))
+        room = self._take_idle() or _Room(_ROOM_BYTES)
+        room.queue = room.queue or lib.open_queue()
+        if not room.queue:
+            self._sectors = []
+            return self.read(spans, _no_misses(spans))
+        files = self._opened(spans.paths, self._direct_files, os.O_DIRECT)
+        found, got = self._call(lib.read_directly, spans, files, room, room.queue, sectors[0])
+        if b"" in found:
+            if {-errno.EINVAL, -errno.EPERM, -errno.ENOSYS}.intersection(got):
+                self._sectors = self._sectors and sectors[1:]
+            self._read_again(spans, found, self._direct_files, self._files)
+        return found
+
+    def unwiped_buffers(self) -> int:
+        rooms = [room for _ in self._idle.copy() if (room := self._take_idle())]
+        unwiped = sum(bool(np.frombuffer(room.bytes, np.uint64).max()) for room in rooms)
+        self._idle += rooms
+        return unwiped
+
+    def _through_cache(self, spans: Spans, misses: Pointer) -> list[bytes]:
+        files = self._opened(spans.paths, self._files, 0)
+        return self._call(lib.read_through_cache, spans, files, self._room(spans), misses)[0]
+
+    def _read_again(self, spans: Spans, found: list[bytes], *opened: dict[str, _File]) -> None:
+        """Those that gave nothing, from files that are opened anew."""
+        again = spans.some(places := [place for place, data in enumerate(found) if not data])
+        with self._lock:
+            for files in opened:
+                for path in again.paths:
+                    files.pop(path, None)
+        for place, data in zip(places, self._through_cache(again, _no_misses(again)), strict=True):
+            found[place] = data
+
+    def _opened(self, paths: list[str], files: dict[str, _File], flags: int) -> list[int]:
+        return [files.get(path) or self._open(path, files, flags) for path in paths]
+
+    def _open(self, path: str, files: dict[str, _File], flags: int) -> int:
+        try:
+            file = _File(os.open(f"{self._root}/{path}", os.O_RDONLY | flags))
+        except OSError as error:
+            if flags and error.errno == errno.EINVAL:  # this file system has no direct reads
+                self._sectors = []
+            return -1
+        with suppress(OSError):
+            os.posix_fadvise(file, 0, 0, os.POSIX_FADV_RANDOM)
+        with self._lock:
+            files[path] = file
+            if len(files) > self._most_open:
+                del files[next(iter(files))]
+        return file
+
+    def _room(self, spans: Spans) -> _Room:
+        size = _bytes_of(spans)
+        return _Room(size) if size > _ROOM_BYTES else self._take_idle() or _Room(_ROOM_BYTES)
+
+    def _take_idle(self) -> _Room | None:
+        try:
+            return self._idle.pop()
+        except IndexError:
+            return None
+
+    def _call(
+        self, loop: Pointer, spans: Spans, files: list[int], room: _Room, *more: object
+    ) -> tuple[list[bytes], list[int]]:
+        """The bytes of each span, and their count or -errno."""
+        count, data = len(files), room.bytes
+        packed = array("q", files + spans.offsets + spans.sizes + spans.groups + [0] * (2 * count))
+        used = loop(i64(packed), count, room.pointer, *more)
+        starts, got = packed[4 * count : 5 * count], packed[5 * count :].tolist()
+        found = [data[start : start + size] if size > 0 else b"" for start, size in zip(starts, got, strict=True)]
+        lib.wipe_room(room.pointer, used)
+        if len(data) == _ROOM_BYTES:
+            self._idle.append(room)
+        return found, got
+
+
+def _no_misses(spans: Spans) -> list[int]:
+    return [0] * (spans.groups[-1] + 1)
+
+
+def _bytes_of(spans: Spans, sector: int = 0) -> int:
+    return sum(spans.sizes) + 2 * sector * len(spans.sizes)
