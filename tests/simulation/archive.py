@@ -166,13 +166,21 @@ async def words_in_snapshots(world: "World", unshown: bool = False, with_carbons
     return found
 
 
+def whole_binder(bundle: Bundle, store: MemoryStore, shard: int) -> facts.Binder | None:
+    def get(name: str) -> Stored | None:
+        return Stored(store.objects[name], "") if name in store.objects else None
+
+    binder = facts.open_binder(bundle, shard, get(facts.binder_of(shard)))
+    return binder and ((binder.index and facts.with_index(binder, get(facts.sheet_of(shard, binder.index)))) or binder)
+
+
 def items_in_carbons(world: "World", store: MemoryStore) -> list[Item]:
     """All that its binders open, with any secret that the snapshots have had."""
     bundle, objects = Bundle.of(world.config, store), {name: Stored(data, "") for name, data in store.objects.items()}
     secrets = {_secret(world), world.inherited_secret, *(v for k, v in world.secrets.items() if "archive" in k)}
     found = []
     for shard in range(len(world.etcd.state.shards)):
-        binder = facts.open_binder(bundle, shard, objects.get(facts.binder_of(shard)))
+        binder = whole_binder(bundle, store, shard)
         for key, secret in product(binder.carbons if binder else (), filter(None, secrets)):
             stored = objects.get(facts.sheet_of(shard, facts.items_key(key)))
             found += chain(*(carbons.open_items(key, carbons.secret_from(secret), stored) or {}).values())

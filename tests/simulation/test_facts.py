@@ -5,12 +5,14 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
-from efface.bundle.facts import Binder, Fact, open_binder, open_sheet, sheet_of
+from efface.bundle.facts import Binder, Fact, sheet_of
+from efface.bundle.sheets import facts_in, open_sheet
 from efface.bundle.stores.objects import Stored
 from efface.bundle.tail import Bundle
 from efface.shard.facts.sheets import RECENT_BYTES
 from efface.shard.facts.upkeep import TIDY_S
 from tests.set_up import need
+from tests.simulation.archive import whole_binder
 from tests.simulation.archive_faults import move_to
 from tests.simulation.bundling import Backup, bundle_away
 from tests.simulation.folders import restore_folders
@@ -29,19 +31,23 @@ def sheets_of(shop) -> dict[str, bytes]:
     return {name: data for name, data in objects if name.startswith("facts/") and "gate" not in name}
 
 
+def is_binder(name: str) -> bool:
+    return name.startswith("facts/") and name.endswith("/binder")
+
+
 def binders_of(shop) -> list[tuple[int, Binder]]:
     """With their shards."""
     bundle, stores = Bundle.of(shop.world.config, shop.bundle), shop.world.stores.values()
-    objects = (each for store in stores for each in store.objects.items() if each[0].endswith("/binder"))
-    numbered = ((int(name.split("/")[1]), Stored(data, "")) for name, data in objects)
-    return [(shard, binder) for shard, stored in numbered if (binder := open_binder(bundle, shard, stored))]
+    found = ((store, int(name.split("/")[1])) for store in stores for name in store.objects if is_binder(name))
+    return [(shard, binder) for store, shard in found if (binder := whole_binder(bundle, store, shard))]
 
 
 def facts_of(shop) -> list[Fact]:
     """All that any binder has, or has the key to."""
     objects, binders = sheets_of(shop), binders_of(shop)
     keys = {sheet_of(shard, key): key for shard, binder in binders for key in binder.sheets}
-    sheets = [open_sheet(key, Stored(objects[name], "")) or {} for name, key in keys.items() if name in objects]
+    opened = (open_sheet(key, Stored(objects[name], "")) for name, key in keys.items() if name in objects)
+    sheets = [facts_in(rows) for rows in opened if rows is not None]
     tenant = shop.world.digests.tenant(shop.name)
     return [fact for facts in (*sheets, *(binder.recent for _, binder in binders)) for fact in facts.get(tenant, ())]
 
@@ -208,7 +214,7 @@ async def test_the_id_of_a_forgotten_record_is_still_free_after_a_restore(shop):
 async def test_small_writes_share_sheets_which_go_once_every_snapshot_has_their_facts(shop):
     for number in range(200):
         await shop.store(*(record(f"r{number}{letter}", "text") for letter in "abcd"))
-    assert len(sheets_of(shop)) == 2
+    assert len(sheets_of(shop)) <= 1 + 800 * 48 // RECENT_BYTES
     first = await shop.snapshot()
     await asyncio.sleep(TIDY_S + 1)
     assert len(facts_of(shop)) == 800

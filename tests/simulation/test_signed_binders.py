@@ -17,10 +17,9 @@ from efface.bundle.facts import (
     count_of,
     items_key,
     seal_binder,
-    seal_sheet,
     sheet_of,
 )
-from efface.bundle.sealing import new_key
+from efface.bundle.sealing import new_key, seal
 from efface.bundle.tail import Bundle
 from efface.cluster.control.bundle import ANY_KEY, BundleState
 from efface.shard.facts.binding import Binding
@@ -37,6 +36,11 @@ from tests.simulation.test_starts_on_backups import put_back, stop_all
 
 FIELDS_OF_0_3_0 = 12
 HOW = ["unsigned", "under another key", "with the primary's public key"]
+
+
+def seal_sheet(key: bytes, facts: dict[bytes, list[Fact]]) -> bytes:
+    """As 0.3.0 did."""
+    return seal(key, "facts", facts) * 2
 
 
 def binder_in(shop) -> Binder:

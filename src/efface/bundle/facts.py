@@ -3,6 +3,7 @@
 Each shard's primary keeps the latest of these *facts* in one object, its *binder*, which it replaces by
 compare-and-swap. Earlier ones are in *sheets*, which are written once. Facts are keyed digests and numbers, with no id
 or content. The binder has each sheet's key. So it shows which are missing, and nobody can read one that it has dropped.
+A long list of them goes into an *index*, which the binder lists as it does a sheet, so that the binder stays small.
 A second object has the binder's count of writes. It is written after the binder, and shows one that was put back alone.
 
 Any node's folder opens a binder, so its primary signs it with a key that lies on no disk, and it has each sheet's hash.
@@ -15,13 +16,14 @@ import contextlib
 import hashlib
 import re
 import struct
+from collections.abc import Awaitable, Callable
 from enum import IntEnum
-from typing import Annotated, cast
+from typing import Annotated, Any, cast
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec import Meta, Struct, msgpack
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from efface.base.tasks import paced, together
 from efface.bundle.copies import Damaged, either, twice
@@ -33,6 +35,7 @@ FOLDER = "facts"
 COUNTS = "counts"  # not under FOLDER, which may be put back as a whole
 OPEN = b"efface-facts-1\n"  # a gate that is closed goes on with a position of the log
 PARALLEL = 16
+UNINDEXED = 256  # the most keys and hashes that a binder holds itself
 
 _NAME = re.compile(rf"({FOLDER}|{COUNTS})/[0-9]+/(binder|[0-9a-f]{{32}})")
 _AGE = struct.Struct(">QQ")  # in the open before a binder: a position of the log, and a count of its writer's writes
@@ -60,6 +63,26 @@ class Fact(Struct, array_like=True, frozen=True, gc=False):
 
 
 Facts = dict[bytes, list[Fact]]  # by tenant
+Get = Callable[[str], Awaitable[Stored | None]]
+
+
+class Index(Struct, array_like=True, frozen=True):
+    """Those fields of a binder that grow with its shard."""
+
+    sheets: dict[bytes, int | None] = {}
+    carbons: dict[bytes, int | None] = {}
+    hashes: dict[bytes, bytes] = {}
+
+    def __len__(self) -> int:
+        return len(self.sheets) + len(self.carbons) + len(self.hashes)
+
+    def beyond(self, other: "Index") -> "Index | None":
+        """None if the other has anything that this has not."""
+        pairs = list(zip(astuple(self), astuple(other), strict=True))
+        if not all(theirs.items() <= ours.items() for ours, theirs in pairs):
+            return None
+        rest: list[Any] = [{key: ours[key] for key in ours if key not in theirs} for ours, theirs in pairs]
+        return Index(*rest)
 
 
 class Binder(Struct, array_like=True, frozen=True):
@@ -80,6 +103,14 @@ class Binder(Struct, array_like=True, frozen=True):
     last_change: tuple[int, int] = (0, 0)  # the term and the ticket of the change that `seqnos` stands for
     signer: bytes = b""  # its primary's public key. 0.3.0 did not sign
     hashes: dict[bytes, bytes] = {}  # by the `keys`. One that 0.3.0 has listed lacks it until a primary has read that
+    index: bytes = b""  # its key, if there is one. In the bundle, the binder leaves out what that has
+
+    @property
+    def listing(self) -> Index:
+        return Index(self.sheets, self.carbons, self.hashes)
+
+    def listing_only(self, listing: Index) -> "Binder":
+        return replace(self, sheets=listing.sheets, carbons=listing.carbons, hashes=listing.hashes)
 
     @property
     def substance(self) -> tuple[object, ...]:
@@ -89,7 +120,7 @@ class Binder(Struct, array_like=True, frozen=True):
     @property
     def keys(self) -> set[bytes]:
         """Of all the objects that it lists."""
-        return {*self.sheets, *self.carbons, *map(items_key, self.carbons)}
+        return {*self.sheets, *self.carbons, *map(items_key, self.carbons), *filter(None, [self.index])}
 
     def checked(self, key: bytes, stored: Stored | None) -> Stored | None:
         """The object as it was written, if it is or one of its two copies is. Otherwise it is made empty, as damage."""
@@ -158,15 +189,32 @@ def open_binder(bundle: Bundle, shard: int, stored: Stored | None) -> Binder | N
     return None
 
 
-def seal_sheet(key: bytes, facts: Facts) -> bytes:
-    return twice(seal(key, FOLDER, facts))
+def seal_index(key: bytes, index: Index) -> bytes:
+    return twice(seal(key, "index", index))
 
 
-def open_sheet(key: bytes, stored: Stored | None) -> Facts | None:
-    """None if it is missing or damaged."""
-    with contextlib.suppress(Damaged):
-        return either(FOLDER, stored.data, lambda copy: unseal(key, FOLDER, copy, Facts)) if stored else None
+def with_index(binder: Binder, stored: Stored | None) -> Binder | None:
+    """None if that is missing or damaged."""
+    if stored := binder.checked(binder.index, stored):
+        with contextlib.suppress(Damaged):
+            index = either("index", stored.data, lambda copy: unseal(binder.index, "index", copy, Index))
+            both = zip(astuple(index), astuple(binder.listing), strict=True)
+            return binder.listing_only(Index(*(older | newer for older, newer in both)))
     return None
+
+
+async def read_binder(bundle: Bundle, shard: int, get: Get) -> tuple[Binder | None, Stored | None]:
+    """With all that its index lists. Its primary may be replacing that, so it is lost only if the binder stays."""
+    before = None
+    while True:
+        stored = await get(binder_of(shard))
+        if not ((binder := open_binder(bundle, shard, stored)) and binder.index):
+            return binder, stored
+        if whole := with_index(binder, await get(sheet_of(shard, binder.index))):
+            return whole, stored
+        if stored == before:
+            return replace(binder, index=b"", has_gap=True, archive=""), stored
+        before = stored
 
 
 async def names_in(store: ObjectStore, shard: int | None = None) -> list[str]:

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from functools import partial
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
@@ -15,14 +16,17 @@ from msgspec.structs import replace
 from efface.base.tasks import TaskGroup, paced
 from efface.bundle.facts import (
     PARALLEL,
+    UNINDEXED,
     Binder,
+    Index,
     binder_of,
     count_of,
     hash_of,
-    open_binder,
     open_count,
+    read_binder,
     seal_binder,
     seal_count,
+    seal_index,
     sheet_of,
 )
 from efface.bundle.sealing import new_key
@@ -62,6 +66,7 @@ class Binding:
         self.held = Binder()  # as it has last written it
         self.is_sure = False  # that the bundle has no other, unless somebody has put an old one there
         self._tag: str | None = None
+        self._index = Index()  # as the binder that it holds has it. Empty if that is not sure
         self._counted: tuple[int, str | None] = 0, None  # with its tag
         self._writes, self._is_claimed = 0, False
         self._writings: set[Writing] = set()
@@ -99,8 +104,8 @@ class Binding:
         """A key may have been logged or dropped just now, so a binder is doubted twice, around a look at the log."""
         state, doubted = self._state, None
         while True:
-            stored = await self.access.read(self._shard, binder_of(shard))
-            binder, signers = open_binder(self.access.bundle, shard, stored), state.bundle.signers_of(shard)
+            binder, stored = await read_binder(self.access.bundle, shard, partial(self.access.read, self._shard))
+            signers = state.bundle.signers_of(shard)
             if not binder or binder.signer in signers or ANY_KEY in signers:
                 return binder, stored
             if stored == doubted and signers:
@@ -173,6 +178,10 @@ class Binding:
             async with self._turn:
                 await self._store(unchanged)
         before, names = self.held.keys, set(await self.access.names(self._shard))
+        if self.held.index in before and sheet_of(self._shard, self.held.index) not in names:
+            async with self._turn:
+                self._index = Index()
+                await self._store(unchanged)
         kept = {sheet_of(self._shard, key) for key in self.held.keys.union(*(w.hashes for w in self._writings))}
         if strays := names - kept - {binder_of(self._shard)}:
             await self.change(unchanged)  # so none of them is a successor's
@@ -210,15 +219,32 @@ class Binding:
             binder = replace(
                 binder, term=self._term, writer=self._mark, count=count, signer=self._signer, hashes=hashes
             )
-            self._writes += 1
-            data = seal_binder(self.access.bundle, self._shard, binder, (self._state.position, self._writes), self._key)
             try:
-                tag, is_stale = await self.access.write(self._shard, binder_of(self._shard), data, self._tag), True
+                binder, tag = await self._write(binder)
             except BaseException:
                 self.is_sure = False
                 raise
+            is_stale = True
         self.held, self._tag, self._is_claimed, self.is_sure = binder, tag, True, True
         await self._log_key(binder)  # from now on no unsigned one counts
+
+    async def _write(self, binder: Binder) -> tuple[Binder, str | None]:
+        """Returns it with its index, and its tag if it has landed."""
+        with self.writing() as writing:
+            rest = binder.listing.beyond(self._index) if self._index else None
+            if rest is None or len(rest) > UNINDEXED:
+                hashes = {key: its for key, its in binder.hashes.items() if key != binder.index}
+                binder, self._index = replace(binder, index=b"", hashes=hashes), Index()
+                if len(rest := binder.listing) > UNINDEXED:
+                    sealed = seal_index(key := new_key(), rest)
+                    writing.hashes[key] = hash_of(sealed)
+                    await self.access.write(self._shard, sheet_of(self._shard, key), sealed)
+                    binder = replace(binder, index=key, hashes=hashes | writing.hashes)
+                    self._index, rest = rest, Index(hashes=writing.hashes)
+            self._writes += 1
+            age = self._state.position, self._writes
+            data = seal_binder(self.access.bundle, self._shard, binder.listing_only(rest), age, self._key)
+            return binder, await self.access.write(self._shard, binder_of(self._shard), data, self._tag)
 
     async def _take_over(self) -> Binder:
         """Reads it, for a write over it. Unless it is plainly no successor's, the log must say that there is none."""
@@ -226,5 +252,5 @@ class Binding:
         is_lost = not found and (bool(tag) or self._is_claimed or self._shard in self._state.bundle.binders)
         if is_lost or (found and found.writer != self._mark and (found.term >= self._term or self._is_claimed)):
             await self.propose()
-        self._tag = tag
+        self._tag, self._index = tag, Index()
         return found or Binder(has_gap=is_lost, count=self._counted[0])

@@ -32,6 +32,7 @@ async def keep_facts(primary: Primary) -> None:
         if primary.facts.binding.held.has_gap:
             await _fill_gap(primary)
         await primary.facts.carbons.tidy(primary.facts.save_carbons)
+        await sheets.sort()
 
     async def follow_bundle() -> None:
         """One that is made in place of an abandoned one has no facts, and a restore from it needs them."""

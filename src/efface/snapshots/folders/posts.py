@@ -1,13 +1,14 @@
 """The posts that have replaced an artifact, as the bundle's facts have them. Old folders may lack such a post."""
 
 from efface.base.tasks import paced, together
-from efface.bundle.facts import PARALLEL, Binder, Did, Facts, binder_of, open_binder, open_sheet, sheet_of
+from efface.bundle.facts import PARALLEL, Binder, Did, Facts, read_binder, sheet_of
+from efface.bundle.sheets import facts_in, open_sheet
 from efface.bundle.tail import Bundle
 
 
 async def last_posts(bundle: Bundle, shard: int) -> dict[bytes, int]:
     """Their seqnos, by the artifacts' keys. The restore has already said if any facts are lost."""
-    binder = open_binder(bundle, shard, await bundle.store.get(binder_of(shard))) or Binder()
+    binder = (await read_binder(bundle, shard, bundle.store.get))[0] or Binder()
     posts = dict[bytes, int]()
 
     def note(facts: Facts) -> None:
@@ -15,7 +16,8 @@ async def last_posts(bundle: Bundle, shard: int) -> dict[bytes, int]:
             posts[fact.key] = max(fact.order[0], posts.get(fact.key, 0))
 
     async def read(key: bytes) -> None:
-        note(open_sheet(key, binder.checked(key, await bundle.store.get(sheet_of(shard, key)))) or {})
+        if (rows := open_sheet(key, binder.checked(key, await bundle.store.get(sheet_of(shard, key))))) is not None:
+            note(facts_in(rows[rows["did"] == Did.REPLACE_ARTIFACT]))
 
     note(binder.recent)
     async for some in paced(binder.sheets, PARALLEL):

@@ -1,7 +1,8 @@
 """Whether the bundle still has every deletion and first subject that it was given (bundle/facts.py)."""
 
 from efface.base.tasks import paced, together
-from efface.bundle.facts import PARALLEL, Binder, binder_of, count_of, open_binder, open_count, open_sheet, sheet_of
+from efface.bundle.facts import PARALLEL, Binder, binder_of, count_of, open_count, read_binder, sheet_of
+from efface.bundle.sheets import open_sheet
 from efface.bundle.tail import Bundle
 from efface.snapshots.restore.remains import Remains
 
@@ -20,18 +21,18 @@ async def doubt_of_facts(remains: Remains, has_folders: bool) -> str:
 async def _lack(bundle: Bundle, shard: int, needs_forgotten: bool) -> str:
     lost = set[bytes]()
 
-    async def read_binder() -> Binder | None:
-        return open_binder(bundle, shard, await bundle.store.get(binder_of(shard)))
+    async def read() -> Binder | None:
+        return (await read_binder(bundle, shard, bundle.store.get))[0]
 
     async def check(binder: Binder, key: bytes) -> None:
         if open_sheet(key, binder.checked(key, await bundle.store.get(sheet_of(shard, key)))) is None:
             lost.add(key)
 
     count = open_count(bundle, shard, await bundle.store.get(count_of(shard)))
-    if binder := await read_binder():
+    if binder := await read():
         async for some in paced(binder.sheets, PARALLEL):
             await together(*(check(binder, key) for key in some))
-    if not (binder := await read_binder() if lost else binder):  # a cluster that runs on may have replaced them
+    if not (binder := await read() if lost else binder):  # a cluster that runs on may have replaced them
         return f"{binder_of(shard)} is missing or damaged"
     if binder.count < count:
         return f"{binder_of(shard)} is an old copy"
