@@ -354,6 +354,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A rebuilt artifact kept an erased address in its id](artifact_id_keeps_address.md)
 - [A rebuilt artifact's `meta` served an erased person's words](artifact_meta_keeps_erased_words.md)
 - [A new snapshot reused the content of a dead artifact](damage_leaves_artifact_in_snapshot.md)
+- [A certificate kept the name of a store's own index](certificate_names_own_index.md)
 - [Facets and suggesters returned an attested person's terms](deleted_terms_answer_queries.md)
 - [A failed move left plain files that the cluster took for sealed](encrypted_restore_moves_plain_files.md)
 - [A store took an erased tenant's keys](erased_tenants_keys_are_accepted.md)

@@ -53,9 +53,12 @@ def labels(copies):
     return [copy.label for copy in copies]
 
 
+def uuid_of(db, index):
+    return db.indices.get(index=index)[index]["settings"]["index"]["uuid"]
+
+
 def by_uuid(db, *indexes):
-    uuids = (db.indices.get(index=name)[name]["settings"]["index"]["uuid"] for name in indexes)
-    return [OtherCopy("index with the uuid", uuid) for uuid in uuids]
+    return [OtherCopy("index with the uuid", uuid=uuid_of(db, index)) for index in indexes]
 
 
 def reindex(db, target):
@@ -108,7 +111,7 @@ def test_an_index_whose_deleted_terms_cannot_be_merged_away_is_named(db, store, 
     monkeypatch.setattr(opensearch_segments, "PATIENCE_S", 1)
     db.delete(index="v1", id="a", refresh=True)
     db.indices.put_settings(index="v1", body=setting)
-    assert labels(store.expunge()) == ["deleted terms in index v1"]
+    assert labels(store.expunge()) == [f"deleted terms in index {uuid_of(db, 'v1')}"]
 
 
 @pytest.mark.parametrize("kind", ["scroll", "point in time"])
@@ -120,7 +123,7 @@ def test_a_reader_is_waited_for_and_named_if_it_stays(db, store, monkeypatch, ki
         db.create_pit(index="tickets", params={"keep_alive": "10m"})
         end = mock.Mock(side_effect=lambda _: db.delete_all_pits())
     with mock.patch.object(opensearch_segments, "PATIENCE_S", 0):
-        assert labels(store.expunge()) == ["scroll or point in time of index v1"]
+        assert labels(store.expunge()) == [f"scroll or point in time of index {uuid_of(db, 'v1')}"]
     monkeypatch.setattr(opensearch_segments, "time", mock.Mock(monotonic=lambda: 0, sleep=end))
     assert (store.expunge(), end.call_count) == ([], 1)
 
@@ -179,7 +182,7 @@ def test_the_index_that_a_custodian_had_before_a_replacement_is_named(server, db
     db.indices.refresh(index="v1")
     reindex(db, "v2")
     said = operator.add("--opensearch", server.url, "--index", "v2", *LINEAGE, "--yes", "--replace")
-    assert f"list them as not checked: index with the uuid {by_uuid(db, 'v1')[0].name}." in said
+    assert f"list them as not checked: index with the uuid {uuid_of(db, 'v1')}." in said
 
 
 def test_clones_and_reindexed_copies_are_named_and_other_indexes_are_not(db, store):
@@ -216,7 +219,7 @@ def test_what_the_user_may_not_ask_is_named(db, store):
         mock.patch.object(SnapshotClient, "get_repository", refusing),
     ):
         named = labels([*store.expunge(), *store.other_copies()])
-    assert named == ["deleted terms in index v1", "unlisted indexes", "unlisted snapshots"]
+    assert named == [f"deleted terms in index {uuid_of(db, 'v1')}", "unlisted indexes", "unlisted snapshots"]
 
 
 @pytest.mark.parametrize("is_purged_meanwhile", [False, True])

@@ -74,3 +74,9 @@ def test_a_named_copy_may_still_hold_the_data_and_rests_on_no_operators_word():
 )
 def test_the_label_of_a_copy_has_no_address_or_number(name, label):
     assert OtherCopy("index", name).label == label
+
+
+def test_a_copy_with_a_uuid_is_labelled_by_the_whole_of_it_and_not_by_its_name():
+    copy = OtherCopy("follower of index", "ada-lovelace", uuid="x4417Qm0S_6-123456789A")
+    assert copy.label == "follower of index x4417Qm0S_6-123456789A"
+    assert copy.description == "follower of index x4417Qm0S_6-123456789A (ada-lovelace)"

@@ -155,24 +155,27 @@ class OtherCopy(Request):
     """A place that may hold or return a store's rows, and that its purger does not purge.
 
     `kind` says in lower case what it is, such as `snapshot repository`, and `name` is what the server calls it.
-    A name may be a person's, so certificates have the `number` in its place, such as an oid, if that is not 0."""
+    A name may be a person's, so certificates have the server's own `number` or `uuid` for it, if one is given."""
 
     kind: Annotated[str, Meta(max_length=40, pattern=r"^[a-z][a-z -]*$")]
     name: Annotated[str, Meta(max_length=limits.ID_BYTES)] = ""
     number: Count = 0
+    uuid: Annotated[str, Meta(pattern=r"^([A-Za-z0-9_-]{22})?$")] = ""
 
     @property
     def label(self) -> str:
         """It stays in certificates for ever, so it leaves out whatever may be a person's address or number."""
-        if self.number:
-            return f"{self.kind} {self.number}"
+        if self.number or self.uuid:
+            return f"{self.kind} {self.number or self.uuid}"
         name = _NUMBER.sub("#", self.name) if _PLAIN_NAME.fullmatch(self.name) else "(name withheld)"
         return f"{self.kind} {name}".strip()
 
     @property
     def description(self) -> str:
         """For the purger's operator alone, since it has the whole name."""
-        return f"{self.label} ({self.name})" if self.number else f"{self.kind} {self.name}".strip()
+        if self.number or self.uuid:
+            return f"{self.label} ({self.name})" if self.name else self.label
+        return f"{self.kind} {self.name}".strip()
 
 
 class Receipts(Request):

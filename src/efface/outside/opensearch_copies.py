@@ -59,7 +59,7 @@ class Copies:
             else:
                 is_copy = (self._name in names or is_alike) and self._holds_copies(index, names)
             if is_copy:  # a clone or an export may well be named after a person
-                yield OtherCopy("index with the uuid", about["settings"]["index.uuid"])
+                yield OtherCopy("index with the uuid", uuid=about["settings"]["index.uuid"])
             elif self._name not in names:
                 self._unrelated.add(index)
 

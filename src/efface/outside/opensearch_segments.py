@@ -8,7 +8,7 @@ journal/outside_copies.md says why each step is needed.
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from opensearchpy import OpenSearch, TransportError
@@ -42,7 +42,7 @@ def expunge(db: OpenSearch, indexes: dict[str, Any]) -> tuple[list[OtherCopy], f
             if not is_withheld(error):
                 raise
             log.warning("OpenSearch: deleted documents cannot be merged away: %s", error)
-            left += (OtherCopy("deleted terms in index", index) for index in batch)
+            left += shards.copies("deleted terms in index", batch)
         merging_s += shards.merging_s
     return left, merging_s
 
@@ -81,13 +81,15 @@ class _Shards:
             left = self._merge(indexes)
         left |= self._await_replicas()
         left |= {replica[0] for replica, _ in marred & self._segments().keys()}
-        yield from (OtherCopy("deleted terms in index", index) for index in sorted(left))
-        readers = self._await_readers()
-        yield from (OtherCopy("scroll or point in time of index", index) for index in sorted(readers))
+        yield from self.copies("deleted terms in index", left)
+        yield from self.copies("scroll or point in time of index", self._await_readers())
         followed = {index for (index, _, _), stats in self._stats().items() if _has_follower(stats)}
-        yield from (OtherCopy("follower of index", index) for index in sorted(followed))
+        yield from self.copies("follower of index", followed)
         if self._placement() != placed:
             raise StoreError("OpenSearch: a shard has moved, perhaps with its deleted documents")
+
+    def copies(self, kind: str, indexes: Iterable[str]) -> list[OtherCopy]:
+        return [OtherCopy(kind, index, uuid=self._settings[index]["index.uuid"]) for index in sorted(indexes)]
 
     def _placement(self) -> set[tuple[str, int, str]]:
         """A replica that is being made gets the files that its primary had when that began."""
