@@ -93,7 +93,20 @@ def watch(watched: dict[int, Process], start_at: float, goes_on: Callable[[], bo
 
 @contextlib.contextmanager
 def recording(watched: dict[int, Process], path: Path) -> Iterator[None]:
-    command = ["perf", "record", "--quiet", "-e", "cpu-clock", "-F", str(PERF_HZ), "-g", "-k", "monotonic", "-o", path]
+    command = [
+        "perf",
+        "record",
+        "--quiet",
+        "-e",
+        "cpu-clock",
+        "-F",
+        str(PERF_HZ),
+        "-g",
+        "-k",
+        "monotonic",
+        "-o",
+        str(path),
+    ]
     with subprocess.Popen([*command, "-p", ",".join(map(str, watched))]) as perf:
         try:
             yield
@@ -103,7 +116,7 @@ def recording(watched: dict[int, Process], path: Path) -> Iterator[None]:
 
 def recorded(watched: dict[int, Process], path: Path) -> Iterator[tuple[float, Process, str]]:
     """Each sample's Unix time, its process, and one of `USES`."""
-    script = ["perf", "script", "-i", path, "-F", "pid,time,ip,sym,dso"]
+    script = ["perf", "script", "-i", str(path), "-F", "pid,time,ip,sym,dso"]
     booted_at = time.time() - time.monotonic()
     for sample in subprocess.run(script, capture_output=True, text=True, check=True).stdout.split("\n\n"):
         head, _, stack = sample.strip().partition("\n")

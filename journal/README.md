@@ -18,6 +18,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 | 9. [The path of a search](search-path.md) | Searches run in batches that share a round and a call to the kernel. |
 | 10. [The simulation](simulation.md) | The real code runs on a virtual clock, disk and network, so a seed repeats a failure. |
 
+[Where the time of the main job goes](where-the-time-goes.md) has the measurements that choose the speed work.
+
 ## Erasing and proving
 
 - [Making the door and the gate hard to go round](boundaries.md)
