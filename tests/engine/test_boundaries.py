@@ -37,8 +37,8 @@ ONLY = {
     "SearchView": {"engine/search:view"},
     "slice_.admit": {
         "shard/replica:apply",
-        "engine/purge:_append_stubs",
-        "engine/purge:forget",
+        "engine/stubs:_append_stubs",
+        "engine/stubs:forget",
         "engine/purge:_empty_sparse_files",
     },
     "segment_store.put": {"engine/slice:admit"},
@@ -48,7 +48,8 @@ ONLY = {
     "admit_parcel": {"shard/replica:replicate"},
     "enter_framed": {"engine/slice:admit_parcel", "engine/loading:_enter_framed"},
     "enter_loaded": {"engine/loading:_enter_read"},
-    "segment_store.put_stubs": {"engine/purge:_stub_in_slots"},
+    "segment_store.put_stubs": {"engine/slice:admit_stubs"},
+    "admit_stubs": {"engine/stubs:_stub_in_slots"},
 }
 
 

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from efface.base.items import Item
 from efface.engine.footprint import lineage_bytes
 from efface.engine.namesakes import Namesakes
-from efface.engine.purge import _without, purge
+from efface.engine.purge import purge
 from efface.engine.storage.segment_store import SegmentStore
+from efface.engine.stubs import _without
 from efface.engine.verify import find_leftovers, verify_from
 from tests.engine.rig import Rig, artifact, record
 from tests.storage.samples import digest
@@ -40,11 +41,11 @@ async def work_of_erasing(rig: Rig, *people: str) -> Counter[str]:
     return work
 
 
-async def test_a_lone_erasure_takes_one_call_to_overwrite_and_two_to_verify(rig):
+async def test_a_lone_erasure_takes_one_call_to_overwrite_and_one_to_verify(rig):
     rig.slice.admit([record(number, f"p{number % 20}") for number in range(1, 41)])
     size = rig.slice.segment_store.nbytes
     for person in "p1", "p7":
-        assert await work_of_erasing(rig, person) == {"run": 3, "sync": 3, "write": 3, "read": 3}
+        assert await work_of_erasing(rig, person) == {"run": 2, "sync": 3, "write": 3, "read": 3}
     assert rig.slice.segment_store.nbytes == size
 
 
@@ -52,9 +53,9 @@ async def test_a_burst_shares_its_syncs_and_reads_a_summary_once_to_purge_and_on
     rig.slice.admit([record(number, f"p{number % 100}") for number in range(1, 1001)])
     rig.slice.admit([artifact(f"s{first}", *range(first, 1001, 50), recipe="summary") for first in range(1, 51)])
     work = await work_of_erasing(rig, *(f"p{person}" for person in range(50)))
-    # Two for the summaries' stubs, one for the slots, and five for the frames, since the file still takes appends.
+    # Two for the summaries' stubs, one for the slots, and three for the frames, since the file still takes appends.
     # The last is the verifier's own.
-    assert (work["run"], work["sync"]) == (5, 9)
+    assert (work["run"], work["sync"]) == (4, 7)
     assert work["read"] <= 2 * 2 * 50 + 30
 
 

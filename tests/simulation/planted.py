@@ -88,10 +88,11 @@ def _status_that_goes_back() -> None:
 def _unshredded_frames() -> None:
     """Verification is blinded too, or it would hold completion up."""
 
-    async def nothing(*_: object) -> dict[str, int]:
-        return {}
+    async def nothing(*_: object) -> None:
+        pass
 
     _replace(Segment, "zero", lambda *_: 0)
+    _replace(custody, "first_leftovers", nothing)
     _replace(custody, "find_leftovers", nothing)
 
 

@@ -5,6 +5,7 @@ Each case first completes an erasure, so that a verifier which goes on from an e
 
 import asyncio
 from collections import Counter
+from contextlib import asynccontextmanager
 from unittest import mock
 
 import pytest
@@ -22,6 +23,7 @@ from efface.engine.phrases import Phrases
 from efface.engine.slice import Slice
 from efface.engine.storage.segment import Segment
 from efface.engine.storage.segment_store import SegmentStore
+from efface.engine.storage.shredding import Shredder
 from efface.erasure.custody import ReplicaCustodian
 from efface.server.cache import ResultCache
 from efface.server.cache_custodian import CacheCustodian
@@ -54,14 +56,15 @@ async def no_work(*_):
     return {}
 
 
-async def only_sync(store):
+@asynccontextmanager
+async def only_sync(store, _):
     await store.sync()
-    return 0
+    yield Shredder(store._files, {}, {}, {}, {})
 
 
-async def only_claim(store):
+def only_claim(store, _):
     store.shredded = store.extent()
-    return await only_sync(store)
+    return only_sync(store, None)
 
 
 # For each step: what verification must find without it, and what stands in for it.
@@ -73,10 +76,11 @@ SERVING = {
 PERSON = SERVING | {
     "the replica's whole purge": ("row", [(ReplicaCustodian, "purge", no_work)]),
     "hiding": ("row", [(Slice, "erase", nothing)]),
-    "writing stubs": ("row", [(purge, "_write_stubs", no_work)]),
+    "writing stubs": ("row", [(purge, "stub_records", no_work), (purge, "stub_the_rest", no_work)]),
     "writing stubs over their slots": ("row", [(Segment, "write_stubs", nothing)]),
-    "shredding": ("row", [(SegmentStore, "shred", only_sync)]),
-    "shredding, though it is claimed": ("row", [(SegmentStore, "shred", only_claim)]),
+    "shredding": ("row", [(SegmentStore, "shredding", only_sync)]),
+    "shredding, though it is claimed": ("row", [(SegmentStore, "shredding", only_claim)]),
+    "overwriting": ("row", [(purge, "overwrite", no_work)]),
     "shredding slots": ("row", [(Segment, "shred_slots", nothing)]),
     "zeroing frames": ("row", [(Segment, "zero", nothing)]),
     "hiding in the index": ("vector", [(SliceIndex, "hide", nothing)]),

@@ -17,9 +17,8 @@ from tests.simulation.storage import Drive
 
 @simulated(encrypt=False)
 async def test_verification_syncs_what_a_purge_has_not(shop):
-    overwrite = Shredder._overwrite
     await shop.store(record("a", SECRET, who="ada"), record("b", KEPT * 1000))
-    sabotage(Shredder, "_overwrite", lambda *given: overwrite(*given[:-1], syncs=False), "n2")
+    sabotage(Shredder, "sync", lambda *_: None, "n2")
     status = await shop.status_after(20, await shop.erase("ada"))
     durable = shop.world.machines["n2"].disk.synced()
     unsynced = [path for path in durable.paths() if SECRET.encode() in durable.read_file(path)]

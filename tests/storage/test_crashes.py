@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from efface.base.items import Item
 from efface.engine.heads import Heads
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.inspect import inspect
 from tests.fakes.disk import MemoryDisk, PowerCut
+from tests.storage.direct import inspect, put_stubs
 from tests.storage.samples import (
     FOLDER,
     PLAIN,
@@ -98,7 +98,7 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
             stubs = [replace(head, subjects=head.subjects[: 16 * names_one], purged=True) for head in heads]
             for stub in stubs:
                 self.allowed[stub.number].append(Item(stub, None))
-            self.segment_store.put_stubs(Heads.of(stubs))
+            put_stubs(self.segment_store, Heads.of(stubs))
             self.now |= {stub.number: Item(stub, None) for stub in stubs}
 
         self.attempt(cut, kill_only, action)

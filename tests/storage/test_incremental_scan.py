@@ -9,10 +9,11 @@ from efface.base.disk import Disk
 from efface.base.items import Item
 from efface.engine.lineage.encoding import decode
 from efface.engine.storage import appending
-from efface.engine.storage.inspect import Findings, inspect
+from efface.engine.storage.inspect import Findings
 from efface.engine.storage.segment import Segment
 from efface.engine.storage.segment_store import SegmentStore
 from tests.fakes.disk import MemoryDisk
+from tests.storage.direct import inspect
 from tests.storage.samples import FOLDER, PLAIN, digest, purged, record, reopen, segment_paths, summary
 
 TERM = 3 << 32

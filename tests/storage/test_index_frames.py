@@ -10,12 +10,12 @@ from efface.engine.heads import Heads, Keys, Rows
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.index_frames import NO_TRAINING, ListNumbers
-from efface.engine.storage.inspect import inspect
 from efface.engine.storage.overlay import Overlay
 from efface.engine.storage.segment import Segment
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.storage.survey import Framed
 from tests.fakes.disk import MemoryDisk
+from tests.storage.direct import inspect, put_stubs
 from tests.storage.samples import (
     FOLDER,
     PLAIN,
@@ -121,7 +121,7 @@ async def test_verification_finds_what_a_shred_has_left_of_an_index_frame(left, 
     if how == "dropped":
         store.drop([stub.key])
     elif how == "stubbed":
-        store.put_stubs(Heads.of([stub]))
+        put_stubs(store, Heads.of([stub]))
     else:
         store.put([Item(stub, None)])
     with monkeypatch.context() as patched:
@@ -168,7 +168,7 @@ async def test_list_numbers_that_rot_are_not_believed():
 
 async def test_verification_finds_an_index_frame_that_a_stub_has_kept(monkeypatch):
     store = await stocked(disk := MemoryDisk())
-    store.put_stubs(Heads.of([replace(sample(5).head, subjects=b"", purged=True)]))
+    put_stubs(store, Heads.of([replace(sample(5).head, subjects=b"", purged=True)]))
     monkeypatch.setattr(Segment, "shred_slots", lambda *_: 0)
     await store.shred()
     assert (await inspect(disk, FOLDER, PLAIN, digest(5), audit=False, upto=store.shredded)).leftovers

@@ -12,10 +12,11 @@ from efface.base.disk import Disk, RealDisk
 from efface.base.items import ArtifactDetail, Head, Item, Kind, encode_detail
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.inspect import Findings, inspect
+from efface.engine.storage.inspect import Findings
 from efface.engine.storage.reader import ChunkReader
 from efface.engine.storage.segment_store import SegmentStore
 from tests.fakes.disk import MemoryDisk
+from tests.storage.direct import inspect
 from tests.storage.samples import (
     FOLDER,
     PLAIN,

@@ -8,8 +8,8 @@ import pytest
 from efface.base.digests import unpack
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.inspect import inspect
 from tests.fakes.disk import MemoryDisk, PowerCut
+from tests.storage.direct import inspect
 from tests.storage.samples import FOLDER, KEY, by_key, contents, purged, record, reopen, segment_paths, summary
 
 ITEMS = [record(number, subjects=number % 5) for number in range(1, 150)] + [summary("s", [2]), purged(record(200))]

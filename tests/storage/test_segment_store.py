@@ -11,11 +11,11 @@ from efface.base.pace import Pace
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt, Unreadable
-from efface.engine.storage.inspect import inspect
 from efface.engine.storage.reader import ChunkReader, StoredChunk
 from efface.engine.storage.segment_store import SegmentStore
 from efface.node.context import BOARD_BYTES
 from tests.fakes.disk import MemoryDisk
+from tests.storage.direct import inspect
 from tests.storage.samples import (
     FOLDER,
     KEY,

@@ -28,12 +28,14 @@ class KeySet:
 
     def members(self, packed: bytes) -> list[bytes]:
         """Those of the concatenated keys that are in the set."""
+        if not packed:
+            return []
         inside = np.ones(len(packed) // DIGEST_BYTES, bool)
         inside[self._outside(packed)] = False
         return _picked(packed, np.flatnonzero(inside))
 
     def others(self, packed: bytes) -> list[bytes]:
-        return _picked(packed, self._outside(packed))
+        return _picked(packed, self._outside(packed)) if packed else []
 
     def _outside(self, packed: bytes) -> NDArray[np.intp]:
         words = _words(packed)

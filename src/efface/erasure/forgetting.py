@@ -6,8 +6,8 @@ All other stubs lose her in the purge that their replica signs for.
 from efface.base.digests import unpack
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, every, paced
-from efface.engine.purge import forget
 from efface.engine.slice import STEP_ITEMS, Slice
+from efface.engine.stubs import forget
 from efface.erasure import calls
 from efface.shard.replica import Replica
 from efface.shard.store import Store
