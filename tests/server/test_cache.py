@@ -6,7 +6,7 @@ VIEW = SearchView(b"t", (0,), 1, 0)
 
 def ask(cache, query):
     hits = cache.get(VIEW, query)
-    if not hits and cache.has_appetite():
+    if not hits and cache.places_to_fill(1):
         cache.put(VIEW, query, 0, b"[]")
     return bool(hits)
 
@@ -16,6 +16,7 @@ def test_a_stream_of_new_queries_is_only_sampled_until_one_repeats():
     assert [ask(cache, b"first"), ask(cache, b"first")] == [False, True]
     for number in range(2 * MOST_CREDIT):
         ask(cache, b"%d" % number)
-    assert sum(cache.has_appetite() for _ in range(10 * SAMPLED_ONE_IN)) == 10
+    for misses in 1, 2, 5 * SAMPLED_ONE_IN:
+        assert sum(len(cache.places_to_fill(misses)) for _ in range(10 * SAMPLED_ONE_IN // misses)) == 10
     assert any(ask(cache, b"popular") for _ in range(SAMPLED_ONE_IN + 1))
     assert [ask(cache, b"new"), ask(cache, b"new")] == [False, True]

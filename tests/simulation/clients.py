@@ -17,6 +17,7 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.tasks import attempt
 from efface.proof import check
 from efface.proof.documents import Certificate, ListedCustodian, rfc3339
+from efface.server.vectors import unit
 from tests.simulation import inspection
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.history import NEVER, Erasure, History, Post
@@ -181,6 +182,8 @@ class Clients:
             request.filter, request.match = s.Filter(meta={"word": {"$ne": ""}}), "any" if by_vector else "all"
         if may_page and not turn % 4:
             request.collapse, request.with_meta, request.offset = True, True, turn % 8 // 4
+        if may_page and by_vector and turn % 3 and turn % 2:  # a new vector of length 1, as prepared searches have
+            request.vector, request.k = unit(vector_of(str(asyncio.get_running_loop().time()))), 100
         hits = await self.read("search", tenant, request, node=node)
         self.counts["cached"] += hits.cached
         return hits

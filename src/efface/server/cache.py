@@ -7,10 +7,14 @@ A write that adds a subject can reach a replica after that subject's tombstone, 
 of it. So an entry is made only from this node's replicas, and is void once the board says that they have changed.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from itertools import repeat
+from operator import itemgetter
 from typing import NamedTuple
 
-from efface.engine.query import Query
+import msgspec
+
+from efface.engine.query import Bytes, Query
 from efface.engine.search import SearchView
 
 GENERATION_BYTES = 8 << 20
@@ -18,6 +22,10 @@ MOST_CREDIT = 4096  # entries that are stored before any is asked for again
 FILLS_A_REPEAT = 64
 SAMPLED_ONE_IN = 31
 STALE_S = 0.5  # the longest that an entry hides a write
+
+_HINTED = slice(16)
+_hinted = itemgetter(_HINTED)
+key_of = msgspec.msgpack.Encoder().encode  # of a query
 
 
 class Entry(NamedTuple):
@@ -30,7 +38,12 @@ class Entry(NamedTuple):
 
 def hint_of(query: Query) -> int:
     """Equal for equal queries, and far cheaper than their key, which holds the whole vector."""
-    return hash((query.text, query.vector and query.vector[:16]))
+    return hash((query.text, query.vector and query.vector[_HINTED]))
+
+
+def hints_of(vectors: Sequence[Bytes]) -> list[int]:
+    """The same, of queries with no words."""
+    return list(map(hash, zip(repeat(None), map(bytes, map(_hinted, vectors)))))
 
 
 class ResultCache:
@@ -40,7 +53,7 @@ class ResultCache:
         self._writes, self._now_s, self._credit = writes, now_s, MOST_CREDIT
         self._young: dict[bytes, dict[bytes, Entry]] = {}
         self._old: dict[bytes, dict[bytes, Entry]] = {}
-        self._young_bytes = 0
+        self._young_bytes = self._unsampled = 0  # the last are the misses until the next sample
         self.hints: set[int] = set()  # of all entries, so a query that has none of them need not be looked up
         self._young_hints: set[int] = set()
 
@@ -55,12 +68,12 @@ class ResultCache:
                 )
         return None
 
-    def has_appetite(self) -> bool:
-        """Whether to store the result of this miss. While no query comes twice, only a sample is stored."""
-        if self._credit <= -SAMPLED_ONE_IN:
-            self._credit = 0
-        self._credit -= 1
-        return self._credit >= -1
+    def places_to_fill(self, misses: int) -> list[int]:
+        """Which of so many results to store. While no query comes twice, only a sample is stored."""
+        paid = min(self._credit, misses)
+        sampled = range(paid + self._unsampled, misses, SAMPLED_ONE_IN)
+        self._credit, self._unsampled = self._credit - paid, (sampled.start - misses) % SAMPLED_ONE_IN
+        return [*range(paid), *sampled]
 
     def put(self, view: SearchView, query: bytes, writes: int, hits: bytes, hint: int = 0) -> None:
         """`writes` is from before the search."""

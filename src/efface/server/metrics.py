@@ -32,6 +32,7 @@ HELP = {
     "efface_omitted_shards_total": "Shards whose candidates a search left out, because the gate could not decide.",
     "efface_freshness_rounds_total": "Freshness rounds.",
     "efface_freshness_failures_total": "Freshness rounds that reached no majority.",
+    "efface_prepared_searches_total": "Searches that took the cheapest path: by a packed vector alone, in columns.",
     "efface_cache_hits_total": "Searches answered from the result cache.",
     "efface_records": "Living records on this node's replicas.",
     "efface_chunks": "Living chunks on this node's replicas.",

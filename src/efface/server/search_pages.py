@@ -9,7 +9,7 @@ record that no search finds.
 
 from array import array
 from base64 import b64decode, urlsafe_b64encode
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -79,7 +79,7 @@ class Page:
         reply.hits = [unserved[name] for name in names]
         return msgspec.json.encode(reply)
 
-    def answer(self, answer: Answers[A], asked: Sequence[A], replies: Sequence[bytes | Exception]) -> None:
+    def answer(self, answer: Answers[A], asked: Sequence[A], replies: Iterable[bytes | Exception]) -> None:
         answer(asked, [self.cut_from(reply) if isinstance(reply, bytes) else reply for reply in replies])
 
     def _name_of(self, encoded: Raw) -> bytes:

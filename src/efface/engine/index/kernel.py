@@ -3,6 +3,7 @@
 import hashlib
 import os
 from functools import partial
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -38,3 +39,9 @@ i64 = partial(ffi.from_buffer, ffi.typeof("int64_t[]"))
 # Of the rotation. It is the same everywhere, so that no code depends on anybody else's data.
 _SIGNS = np.frombuffer(hashlib.shake_128(b"efface rotation").digest(4 * lib.MAX_DIM), np.uint8) % 2
 SIGNS = ffi.from_buffer("float[]", _SIGNS.astype(np.float32) * 2 - 1)
+
+
+def pieces_of(buffer: Any, bounds: Pointer) -> list[memoryview]:
+    """Views, since a copy of each would go to memory that is in no cache (journal/prepared-searches.md)."""
+    whole = memoryview(buffer)
+    return [whole[start:end] for start, end in pairwise(ffi.unpack(bounds, len(bounds)))]

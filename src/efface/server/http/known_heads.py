@@ -22,7 +22,8 @@ class KnownHeads:
     def __init__(self) -> None:
         self.whole: dict[bytes, tuple[Match, Sender, int]] = {}  # with the size of the body
         self.search_lines: dict[bytes, Match] = {}
-        self.search_senders: dict[tuple[bytes, bytes], Sender] = {}  # by the header lines around that size
+        self.search_fields: dict[tuple[bytes, int], Sender] = {}  # by the header lines and that size
+        self._senders: dict[tuple[bytes, bytes], Sender] = {}  # by what those lines have around the size
 
     def remember(self, head: bytes, match: Match | Response, sender: Sender, body_bytes: int) -> None:
         """`head` is that of a POST, whose URL names no person or record."""
@@ -35,14 +36,14 @@ class KnownHeads:
         is_the_size = (b"\r\n" + before).lower().endswith(b"\r\ncontent-l") and after[:1] in b"\r"
         if match.route is SEARCH and size and is_the_size:
             _keep(self.search_lines, line, match)
-            _keep(self.search_senders, (before, after), sender)
+            _keep(self._senders, (before, after), sender)
 
-    def of_search(self, head: bytes, body_bytes: int) -> tuple[Match, Sender] | None:
-        """If this is the head of a search with a body of that size."""
-        line, _, fields = head.partition(b"\r\n")
+    def sender_of(self, fields: bytes, body_bytes: int) -> Sender | None:
+        """For the header lines of a search that `search_fields` lacks, if they are known with another size."""
         before, size, after = fields.partition(b"ength: %d" % body_bytes)
-        match, sender = self.search_lines.get(line), self.search_senders.get((before, after))
-        return (match, sender) if size and match and sender else None
+        if sender := self._senders.get((before, after)) if size else None:
+            _keep(self.search_fields, (fields, body_bytes), sender)
+        return sender
 
 
 def _keep(known: dict[K, V], key: K, value: V) -> None:

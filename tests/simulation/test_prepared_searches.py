@@ -1,0 +1,141 @@
+"""A prepared search gets the answer of an ordinary one, whatever has changed since it was prepared."""
+
+import asyncio
+import itertools
+
+import numpy as np
+import pytest
+
+from efface.api import schemas as s
+from efface.base.errors import Refused
+from efface.engine.index.reader import IndexReader
+from efface.gate.gate import Gate, Verdict
+from efface.server.fair_queue import WIDEST_BATCH
+from efface.server.http.router import Match
+from efface.server.prepared import PreparedSearches
+from efface.server.search import Searcher
+from efface.server.vectors import unit
+from tests.simulation.scripted import reach, simulated
+
+STORED = np.random.default_rng(1).normal(size=(40, 8))
+_seeds = itertools.count()
+
+
+def near(number: int) -> bytes:
+    """A vector that no cache knows."""
+    return unit((STORED[number] + np.random.default_rng(next(_seeds)).normal(size=8) / 100).tolist())
+
+
+def prepared_count(shop) -> int:
+    envs = (env for machine in shop.world.machines.values() for env in machine.envs.values())
+    return sum(env.metrics["efface_prepared_searches_total"] for env in envs)
+
+
+async def nearest(shop, number: int, **fields) -> str | None:
+    found = await shop.once("search", s.Search(near(number), **fields))
+    return found.hits[0].record if found.hits else None
+
+
+async def prepare(shop, **fields):
+    """Returns the tenant as asked through one node, by both transports."""
+    shop = shop.through("n1")
+
+    async def is_prepared() -> bool:
+        before = prepared_count(shop)
+        assert [await nearest(shop, 0, **fields) for _ in range(8)] == ["r0"] * 8
+        return prepared_count(shop) == before + 8
+
+    await reach("searches to be prepared", is_prepared)
+    return shop
+
+
+async def fill(shop, shards=1):
+    await shop.clients.put_tenant(shop.name, shards)
+    chunks = ([s.Chunk("a", each.tolist()), s.Chunk("b", (each + 1).tolist())] for each in STORED)
+    await shop.store(*(s.Record(f"r{n}", [f"p{n}"], its, meta={"n": n}) for n, its in enumerate(chunks)))
+
+
+@pytest.mark.parametrize("shards", [1, 3])
+@simulated(shards=3)
+async def test_both_paths_give_the_same_reply(shop, monkeypatch, shards):
+    await fill(shop, shards)
+    shop, options = await prepare(shop), [{"k": 100}, {"with_meta": True}, {"collapse": True, "offset": 3}]
+    options += [{"kinds": ["chunk"], "candidates": 5}, {"kinds": ["summary"]}, {"kinds": ["summary", "chunk"]}]
+    asked = [s.Search(near(n), **fields) for fields in options for n in range(12)]
+    before, replies = prepared_count(shop), [await shop.once("search", each) for each in asked]
+    assert prepared_count(shop) - before >= len(asked) * 2 / 3
+    monkeypatch.setattr(PreparedSearches, "take", lambda _, searches, *__: searches)
+    monkeypatch.setattr("efface.server.cache.ResultCache.get", lambda *_: None)
+    assert replies == [await shop.once("search", each) for each in asked]
+
+
+@simulated()
+async def test_a_batch_is_neither_decoded_nor_taken_apart(shop, monkeypatch):
+    await fill(shop)
+    shop, calls, ask = await prepare(shop), [], IndexReader._ask
+    monkeypatch.setattr(IndexReader, "_ask", lambda *given: calls.append(given[2]) or ask(*given))
+    monkeypatch.delattr(Match, "decode")
+    monkeypatch.delattr(Searcher, "_new")
+    found = await asyncio.gather(*(nearest(shop, n % 40) for n in range(150)))
+    monkeypatch.undo()
+    assert found == [f"r{n % 40}" for n in range(150)]
+    assert len(calls) < 10 and max(calls) <= WIDEST_BATCH
+
+
+@simulated()
+async def test_an_erasure_is_seen_at_once_and_a_shut_gate_is_not_passed(shop, monkeypatch):
+    await fill(shop)
+    shop = await prepare(shop)
+    for number in range(1, 6):
+        await shop.erase(f"p{number}")
+        assert await nearest(shop, number) != f"r{number}"
+    await prepare(shop)
+    verdict, before = Gate._verdict, prepared_count(shop)
+    monkeypatch.setattr(Gate, "_verdict", lambda g, *given: Verdict.LAGGING if g._node == "n1" else verdict(g, *given))
+    assert await nearest(shop, 9) == "r9" and prepared_count(shop) == before
+
+
+@simulated()
+async def test_hits_are_dropped_if_the_replica_closes_during_the_search(shop, monkeypatch):
+    await fill(shop)
+    shop, stayed = await prepare(shop), Gate.stayed
+    before = prepared_count(shop)
+    monkeypatch.setattr(Gate, "stayed", lambda gate, *given: gate._node != "n1" and stayed(gate, *given))
+    assert await nearest(shop, 9) == "r9" and prepared_count(shop) == before
+
+
+@simulated(shards=3)
+async def test_it_follows_its_tenant_to_more_shards(shop):
+    await fill(shop)
+    shop = await prepare(shop)
+    await shop.clients.put_tenant(shop.tenant, 3)
+    for _ in range(20):
+        assert [await nearest(shop, n) for n in range(40)] == [f"r{n}" for n in range(40)]
+        await asyncio.sleep(0.5)
+    assert len(shop.shards) == 3  # The new ones had no slice at first, and making one counts as no change of the index.
+    await prepare(shop)
+
+
+@simulated()
+async def test_it_is_refused_or_partial_after_a_change_of_model_and_empty_once_the_tenant_has_gone(shop):
+    await fill(shop)
+    shop = await prepare(shop)
+    await shop.ask("reembed", s.Reembed(model="new"))
+    for _ in range(2):
+        with pytest.raises(Refused, match="model"):
+            await nearest(shop, 0)
+    for _ in range(8):
+        assert (await shop.once("search", s.Search(near(0), model="new"))).reembedding
+    await fill(other := shop.other("other"))
+    await (other := await prepare(other)).erase(everything=True)
+    assert [await nearest(other, 0) for _ in range(3)] == [None] * 3
+
+
+@simulated()
+async def test_it_fills_the_cache_and_gives_way_to_it_and_to_pages(shop):
+    await fill(shop)
+    shop, asked = await prepare(shop), s.Search(near(3))
+    before = prepared_count(shop)
+    assert [(await shop.once("search", asked)).cached for _ in range(3)] == [False, True, True]
+    assert all([(await shop.once("search", s.Search(near(3), paged=True))).next for _ in range(8)])
+    assert prepared_count(shop) == before + 1
