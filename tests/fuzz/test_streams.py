@@ -219,7 +219,8 @@ def test_each_search_on_a_stream_gets_one_reply_and_leaves_nothing_reserved(fram
         for _ in range(len(frames) + 1):
             await settle()
         replies = search_stream.Replies().feed(SWITCHED + transport.sent)
-        assert leaves_early or len(replies) == sum(len(frame) > search_stream.SEARCH.size for frame in frames)
+        searches = [frame for frame in frames if not search_stream.SEARCH.unpack_from(frame)[1] & search_stream.RECENT]
+        assert leaves_early or len(replies) == sum(len(frame) > search_stream.SEARCH.size for frame in searches)
         assert (server_state.ordinary.requests, server_state.reply_bytes) == (server_state.capacity.requests, 0)
 
     run(scenario)
