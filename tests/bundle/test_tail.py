@@ -89,7 +89,7 @@ async def test_a_node_of_the_last_release_can_read_a_claim(tmp_path):
     await succession.claim(bundle)
     data = (tmp_path / TAIL).read_bytes().removeprefix(FORMAT)
     label, sealed = msgspec.msgpack.decode(data, type=tuple[Label, bytes])
-    assert unseal(bundle._key(msgspec.msgpack.encode(label)), TAIL, sealed, Tail).generation == 1
+    assert unseal(bundle.key(msgspec.msgpack.encode(label)), TAIL, sealed, Tail).generation == 1
 
 
 async def test_a_claim_takes_in_every_swap_that_succeeded_and_fails_every_later_one(tmp_path):

@@ -56,6 +56,14 @@ class MemoryStore:
     async def swap(self, name: str, data: bytes, tag: str | None) -> str:
         return await self.replace(name, data, tag)
 
+    async def append(self, name: str, data: bytes, at: int, then: str) -> Stored | None:
+        """It takes as long as a swap, since a folder does all this in one call of a thread."""
+        if len(old := self.objects.get(name, b"")) != at:
+            raise Conflict(self.place)
+        await self.swap(name, old + data, str(hash(old)))
+        self.bytes_written -= at
+        return await MemoryStore.get(self, then)
+
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:
         stored = await self.get(name)
         if (stored and stored.tag) != tag:

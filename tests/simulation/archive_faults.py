@@ -20,7 +20,7 @@ from tests.simulation.archive import SlowStore, places_of
 from tests.simulation.machine import Machine
 from tests.simulation.world import World
 
-_WRITES = ("put", "replace", "swap", "delete", "bury", "discard")
+_WRITES = ("put", "replace", "swap", "append", "delete", "bury", "discard")
 
 
 class Impaired:

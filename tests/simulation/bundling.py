@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Iterator
 
 from efface.base.net.rpc import Address
+from efface.bundle.recovery_log.runs import whole_tail
 from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Propose
@@ -25,7 +26,7 @@ def copy_of_bundle(world: World) -> Bundle:
 
 async def bundled_log(world: World) -> list[bytes]:
     bundle = copy_of_bundle(world)
-    return [raw async for page in bundle.pages(await bundle.require()) for raw in page]
+    return [raw async for page in bundle.pages(await whole_tail(bundle)) for raw in page]
 
 
 async def bundled(world: World, kind: type) -> list[c.Command]:

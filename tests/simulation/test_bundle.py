@@ -220,9 +220,11 @@ async def test_an_older_copy_is_mended_even_if_it_lacks_parts(clients):
     world, store = clients.world, bundle_store(clients.world)
     for _ in range(5):
         await clients.wait_complete(await clients.erase(await write(clients)))
+        await asyncio.sleep(succession.HEARTBEAT_S)  # for the tail to follow
     older = dict(store.objects)
     del older[(await copy_of_bundle(world).require()).parts[1].name]
     await clients.wait_complete(await clients.erase(await write(clients)))
+    await asyncio.sleep(succession.HEARTBEAT_S)
     store.objects = older
     await asyncio.sleep(8)
     assert await bundled_log(world) == world.etcd.entries.raw

@@ -9,10 +9,12 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import insist
 from efface.bundle import succession
 from efface.bundle.copies import is_twice
+from efface.bundle.recovery_log.gate import FOLDER
 from efface.bundle.succession import POSITION
 from efface.bundle.tail import PARTS, TAIL, Bundle
+from efface.cluster.control import commands as c
 from tests.simulation.archive_faults import flip, impaired
-from tests.simulation.bundling import bundle_away, bundle_store, bundled_log
+from tests.simulation.bundling import bundle_away, bundle_store, bundled, bundled_log
 from tests.simulation.restoring import destroy, restore_and_wait, run_command, take_snapshot
 from tests.simulation.scenarios import scenario, write
 from tests.simulation.test_backups import files_of, stores_of
@@ -33,10 +35,12 @@ async def erase_somebody(clients):
 @until_lost()
 async def test_a_flipped_bit_in_each_object_after_the_loss_costs_nothing(clients, snapshot):
     content, bundle = stores_of(clients.world)
+    await asyncio.sleep(3)
     await erase_somebody(clients)
     destroy(clients.world)
     assert files_of(bundle, PARTS)
-    for store, name in (content, POSITION), *((bundle, name) for name in files_of(bundle, (TAIL, PARTS))):
+    recorded = [(store, name) for store in (content, bundle) for name in files_of(store, FOLDER)]
+    for store, name in (content, POSITION), *((bundle, name) for name in files_of(bundle, (TAIL, PARTS))), *recorded:
         flip(store, name, 50)
     await restore_and_wait(clients, snapshot)
 
@@ -68,7 +72,10 @@ async def test_a_tail_that_is_beyond_repair_is_written_again(clients):
     for _ in range(3):
         await erase_somebody(clients)
         zero(bundle_store(world), TAIL)
-        assert await seconds(clients, erase_somebody(clients)) < 5
+        began_s = world.loop.now_s
+        await erase_somebody(clients)
+        await world.until(lambda: not any(bundle_store(world).objects[TAIL]), 5)
+        assert world.loop.now_s - began_s < 5
         assert (log := await bundled_log(world)) == world.etcd.entries.raw[: len(log)]
         await asyncio.sleep(3)
 
@@ -84,10 +91,26 @@ async def test_damage_does_not_give_the_bundle_back_to_a_cluster_that_has_missed
 
 
 @until_lost()
-async def test_a_copy_of_the_bundle_that_lacks_only_the_last_erasure_is_refused(clients, _):
+async def test_a_copy_of_the_bundle_that_lacks_only_the_last_erasure_gets_it_from_the_note(clients, snapshot):
     world, store = clients.world, bundle_store(clients.world)
     await asyncio.sleep(5)
     older = dict(store.objects)
+    [person] = people(clients, 1)
+    await clients.erase(person)
+    destroy(world)
+    store.objects = older
+    last = [each for raw in world.etcd.entries.raw for each in c.decode(raw).commands if isinstance(each, c.Erase)][-1]
+    assert last not in await bundled(world, c.Erase)
+    await restore_and_wait(clients, snapshot)
+    assert last in await bundled(world, c.Erase)
+
+
+@until_lost()
+async def test_a_copy_of_the_bundle_that_lacks_the_last_two_erasures_is_refused(clients, _):
+    world, store = clients.world, bundle_store(clients.world)
+    await asyncio.sleep(5)
+    older = dict(store.objects)
+    await erase_somebody(clients)
     await erase_somebody(clients)
     destroy(world)
     store.objects = older

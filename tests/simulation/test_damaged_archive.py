@@ -27,7 +27,7 @@ KINDS = [
     ("bundle", "counts/*/binder"),
     ("bundle", "facts/gate-*"),
     ("bundle", "tail-position"),
-    *((place, "anchor") for place in ("archive", "bundle")),
+    *((place, kind) for place in ("archive", "bundle") for kind in ("anchor", "recovery-log/gate", "recovery-log/*-*")),
 ]
 
 

@@ -151,13 +151,15 @@ async def test_a_longer_lease_counts_only_once_the_bundle_knows_of_it(shop):
         raise Unavailable("it is read-only")
 
     taken = await snapshot_of_records(shop)
-    shop.bundle.replace = read_only
+    for store in (stores := list(shop.world.stores.values())):  # a restore takes entries from the snapshots' place too
+        store.replace = read_only
     await attempt(shop.once("put_settings", {"bundle_lease_s": 300}))
     await asyncio.sleep(5)
     assert (await shop.ask("get_settings"))["bundle_lease_s"] == 300
     with bundle_away(shop.world), snapshots_away(shop):
         await asyncio.sleep(1)
-        del shop.bundle.replace
+        for store in stores:
+            del store.replace
         old = await restore(shop, taken)
         await shop.erase("ada")
         assert not await within(10, lambda: old.once("get_record", id="a"))

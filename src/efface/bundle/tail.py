@@ -65,6 +65,7 @@ class Tail(Struct, frozen=True):
     had_no_home: bool = False  # when a restore took it, which its log does not show yet
     adoption: str = ""  # random for each time that the nodes went on with a copy of the bundle (backups.py)
     is_trusted_copy: bool = False  # one of those times, they did so on the operator's word
+    reached: int = 0  # the last generation that its entries begin. The recovery log's runs of earlier ones are void
     tag: str | None = None  # of the object that it was read from
 
 
@@ -120,7 +121,7 @@ class Bundle:
             if label.cluster != self.cluster:
                 raise ArchiveError(f"{self.store.place} is the recovery bundle of another cluster")
             try:
-                return unseal(self._key(msgspec.msgpack.encode(label)), name, sealed, Tail)
+                return unseal(self.key(msgspec.msgpack.encode(label)), name, sealed, Tail)
             except ArchiveError:
                 raise Damaged(f"{name} in {self.store.place}") from None
 
@@ -135,7 +136,7 @@ class Bundle:
         """Writes it over the object that has its tag, or raises Conflict."""
         tail = replace(tail, home=await self.store.identity() if name == TAIL else None)
         label = _Label(self.cluster, tail.generation, tail.position, secrets.token_bytes(16), self._sealed_credentials)
-        sealed = seal(self._key(msgspec.msgpack.encode(label)), name, replace(tail, tag=None))
+        sealed = seal(self.key(msgspec.msgpack.encode(label)), name, replace(tail, tag=None))
         spare = _FORMAT + msgspec.msgpack.encode((label, sealed)) + _SPARE_END
         # Earlier releases skip a further field of the label. Their nodes must read a claim, or they would serve on.
         data = _FORMAT + msgspec.msgpack.encode(((*astuple(label), spare), sealed))
@@ -168,10 +169,10 @@ class Bundle:
         return True
 
     def _seal_part(self, part: Part, entries: list[bytes]) -> bytes:
-        return twice(seal(self._key(part.id), part.name, entries))
+        return twice(seal(self.key(part.id), part.name, entries))
 
     def _open_part(self, part: Part, data: bytes) -> list[bytes]:
-        return either(part.name, data, lambda copy: unseal(self._key(part.id), part.name, copy, list[bytes]))
+        return either(part.name, data, lambda copy: unseal(self.key(part.id), part.name, copy, list[bytes]))
 
     async def pages(self, tail: Tail, after: int = 0) -> AsyncIterator[list[bytes]]:
         """The entries past a position. A cluster that is running may merge a part away before it is read."""
@@ -183,12 +184,12 @@ class Bundle:
 
     def seal(self, name: str, record: object) -> bytes:
         """For an object whose name is random. A draft that a crash leaves lacks that name, and so opens with no key."""
-        return twice(seal(self._key(name.encode()), name, record))
+        return twice(seal(self.key(name.encode()), name, record))
 
     def unseal(self, name: str, data: bytes, kind: type[T]) -> T:
-        return either(name, data, lambda copy: unseal(self._key(name.encode()), name, copy, kind))
+        return either(name, data, lambda copy: unseal(self.key(name.encode()), name, copy, kind))
 
-    def _key(self, salt: bytes) -> bytes:
+    def key(self, salt: bytes) -> bytes:
         return hashlib.blake2b(
             salt, key=self.credentials.cluster_secret, person=b"efface-tail", digest_size=32
         ).digest()
@@ -197,6 +198,11 @@ class Bundle:
     def _sealed_credentials(self) -> bytes:
         public_key = X25519PublicKey.from_public_bytes(self._operator_key)
         return _SUITE.encrypt(msgspec.msgpack.encode(self.credentials), public_key, info=_FORMAT)
+
+
+def link_of(raw: bytes) -> bytes:
+    """Of an entry, in the log's hash chain."""
+    return hashlib.sha256(raw).digest()
 
 
 def new_origin() -> str:

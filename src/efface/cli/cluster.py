@@ -12,6 +12,7 @@ from efface.base.config.places import unshared_places
 from efface.base.config.settings import NODE_FILE, ConfigError, NodeConfig, load, parse_settings
 from efface.base.errors import Unavailable
 from efface.bundle import backups, founding
+from efface.bundle.recovery_log.runs import whole_tail
 from efface.bundle.stores.places import open_store
 from efface.bundle.succession import follow_moves
 from efface.bundle.tail import Bundle
@@ -166,7 +167,7 @@ async def _trust_backup(config: NodeConfig, place: str) -> None:
 
     first = Bundle.of(config, open_store(place if "://" in place else os.path.abspath(place)))
     bundle = (await follow_moves(first, open_store, only_reads=True))[0]
-    tail, place = await bundle.require(), bundle.store.place
+    tail, place = await whole_tail(bundle), bundle.store.place
     times_ms = [c.decode(page[-1]).at_ms async for page in bundle.pages(tail, max(tail.position - 1, 0))]
     if not await backups.trust(bundle):
         click.echo(f"The recovery bundle in {place} is the original, so it needs no word. Nothing was changed.")

@@ -16,8 +16,10 @@ stopped half-way.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Sequence
+from itertools import starmap
 from typing import NoReturn
 
 from msgspec import Struct
@@ -27,6 +29,8 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt, attempt_all, every, now_s, together
 from efface.bundle import succession
+from efface.bundle.recovery_log import gate, runs
+from efface.bundle.recovery_log.reading import control_runs
 from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling.provenance import examine
@@ -34,6 +38,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
+from efface.cluster.control.rescue import rescued
 from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import ControlStore
 from efface.cluster.etcd.calls import ControlSet, EnterEra, FoundEra, InterimVoters, Recall
@@ -213,7 +218,7 @@ class Recovery:
             if not can_found:
                 raise Unavailable(f"{me} cannot reach the etcd in etcd_endpoints, where a new control store would be")
             if state.bundle.shared:
-                await self._bundle(stances)
+                await self._mirrors((await self._bundle(stances))[0])
             era = 1 + max(stance.seceded_for for stance in stances.values())
             stances = await self._ask(list(stances), era)
             if self._shortfall(stances) or me not in stances:
@@ -254,11 +259,30 @@ class Recovery:
         tail = await bundle.require()
         state, entries = self._state, list[bytes]()
         if tail.generation > state.bundle.generation and tail.recovers is not None:
-            state, entries = await self._read_on(bundle, tail)
+            state, entries = await self._read_on(bundle, await runs.whole_tail(bundle))
         succession.require_recoverable(bundle, tail, state.bundle.generation)
         if shortfall := self._shortfall(stances, state):  # the others may have gone on without these nodes
             raise Unavailable(shortfall)
         return bundle, entries
+
+    async def _mirrors(self, bundle: Bundle, claimed: int = 0) -> list[Bundle]:
+        """Enough of them that the old side can write nothing unseen. With `claimed`, only those of that generation."""
+
+        async def found(mark: str, place: str) -> Bundle | None:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(BUNDLE_S):
+                    seen = (await gate.read(mirror := bundle.at(self._open_store(place)))).gate
+                    return mirror if seen and seen.mirror == mark and seen.generation >= claimed else None
+            return None
+
+        state = self._state
+        if not claimed:  # the voters may have added one since
+            state = (await self._read_on(bundle, await runs.whole_tail(bundle)))[0]
+        known = state.bundle.mirrors
+        mirrors = [mirror for mirror in await attempt_all(starmap(found, known.read.items())) if mirror]
+        if len(mirrors) < known.reads_needed:
+            raise Unavailable(f"a mirror of the recovery bundle does not answer ({', '.join(known.read.values())})")
+        return mirrors
 
     async def _read_on(self, bundle: Bundle, tail: Tail) -> tuple[ClusterState, list[bytes]]:
         """The entries that continue our log as far as a restore, and a copy of the state after them."""
@@ -295,11 +319,15 @@ class Recovery:
         commands: list[c.Command] = [c.Recovered(era, env.node)]
         if state.bundle.shared:
             bundle, _ = await self._bundle(stances)
-            tail = await succession.claim(bundle, recovers=state.bundle.generation)
+            tail = await succession.claim(bundle, recovers=state.bundle.generation, mirrors=await self._mirrors(bundle))
             async for page in bundle.pages(tail, own.tip.position):
                 own.extend(page)
             if own.local_log.link(tail.position) != tail.link:
                 raise Unavailable("the recovery bundle and the nodes hold different logs")
+            await self._mirrors(bundle, claimed=tail.generation)  # the longer log may name others
+            strays = await runs.strays(bundle, tail, runs.counting(tail, (await control_runs([bundle])).runs))
+            forked = (c.decode(raw) for raw in strays if own.local_log.link(c.decode(raw).position) != c.link_of(raw))
+            commands += [command for entry in rescued(forked) for command in entry.commands]
             commands.append(c.ClaimBundle(tail.origin, tail.generation))
         else:
             await asyncio.sleep(succession.LOOK_LASTS_S)  # so that the operator's call is answered before the restart

@@ -154,6 +154,26 @@ class FolderStore:
         await self._run(lambda: self._swap(name, data, tag))
         return _tag_of(data)
 
+    async def append(self, name: str, data: bytes, at: int, then: str) -> Stored | None:
+        def append() -> Stored | None:
+            try:
+                descriptor = os.open(path := self._root / name, os.O_WRONLY)
+            except FileNotFoundError:
+                raise Conflict(self.place) from None
+            with open(descriptor, "wb", buffering=0) as file:
+                if file.seek(0, os.SEEK_END) != at:
+                    raise Conflict(self.place)
+                left = memoryview(data)
+                while left:
+                    left = left[file.write(left) :]
+                os.fdatasync(file.fileno())
+                stored = _read(self._root / then)
+                if not (path.exists() and os.path.samestat(path.stat(), os.fstat(file.fileno()))):
+                    raise Conflict(self.place)  # it is gone, or another file system is mounted here now
+            return stored
+
+        return await self._run(append)
+
     async def names(self, folder: str) -> list[str]:
         def walk() -> list[str]:
             tree = os.walk(self._root / folder, onerror=_raise_unless_absent)

@@ -137,6 +137,9 @@ class BucketStore:
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:
         return await self.swap(name, data, tag)
 
+    async def append(self, name: str, data: bytes, at: int, then: str) -> Stored | None:
+        raise ArchiveError(f"{self.place} is a bucket, which takes no append")
+
     async def swap(self, name: str, data: bytes, tag: str | None) -> str:
         await self._probe()
         if tag is not None and self._matches_absent and not await self._has(name):

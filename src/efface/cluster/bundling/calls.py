@@ -11,6 +11,8 @@ class AppendToBundle(Call[int]):
     position: int
     link: bytes
     is_noted: bool = False  # it must also be noted in the snapshots' place, and the reply says how far that is
+    held: int = 0  # as far as the caller knows
+    is_start: bool = False  # the entry begins a start on disks that may be old
 
 
 class SeesBundle(Call[bool]):

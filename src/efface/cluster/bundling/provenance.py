@@ -13,6 +13,7 @@ from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, insist
 from efface.bundle import backups
+from efface.bundle.recovery_log.runs import whole_tail
 from efface.bundle.stores.objects import Conflict, ObjectStore
 from efface.bundle.succession import follow_moves
 from efface.bundle.tail import Bundle, Tail
@@ -78,7 +79,8 @@ class Provenance:
 async def examine(bundle: Bundle, open_store: OpenStore, position: int) -> None:
     """Raises PutBack for a copy that needs the word, and adopts any other. The caller's log has come to `position`."""
     while copy := await backups.copy_from_elsewhere(bundle, position):
-        if copy.home and await _original_has_erasure(bundle, open_store, copy, max(copy.position, position)):
+        after = max((await whole_tail(bundle)).position, position)
+        if copy.home and await _original_has_erasure(bundle, open_store, copy, after):
             raise backups.PutBack(bundle, f"is a copy that lacks erasures of the original in {copy.home.place}")
         with contextlib.suppress(Conflict):
             await backups.adopt(bundle, copy, is_trusted=False)
@@ -92,7 +94,7 @@ async def _original_has_erasure(bundle: Bundle, open_store: OpenStore, copy: Tai
         async with asyncio.timeout(ORIGINAL_S):
             original, tail = await follow_moves(bundle.at(open_store(copy.home.place)), open_store, only_reads=True)
             if tail and tail.origin == copy.origin:
-                async for page in original.pages(tail, after):
+                async for page in original.pages(tail if tail.is_incoming else await whole_tail(original), after):
                     if any(isinstance(one, c.Erase) for raw in page for one in c.decode(raw).commands):
                         return True
     return False

@@ -9,12 +9,17 @@ import contextlib
 import math
 from collections.abc import Callable
 from functools import cache
+from itertools import starmap
 
 from efface.base.config.settings import Member
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
-from efface.base.tasks import Signal, attempt
+from efface.base.tasks import Signal, attempt, attempt_all
+from efface.bundle.recovery_log import gate
+from efface.bundle.recovery_log.reading import control_runs
+from efface.bundle.recovery_log.runs import whole_tail
+from efface.bundle.recovery_log.segments import Run
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
 from efface.bundle.succession import ABANDONMENT, LOOK_LASTS_S, POSITION, follow_moves
 from efface.bundle.tail import Bundle
@@ -110,6 +115,7 @@ class Revocations:
                 bundle, tail = await follow_moves(first, self._open_store, only_reads=True)
                 if tail is None or tail.origin != known.origin or tail.is_incoming:
                     return not known.shared
+                tail = await whole_tail(bundle, await self._runs_in_mirrors(bundle), known.generation)
                 after = max(known.holds, self._read[1] if self._read[0] == tail.origin else 0)
                 async for page in bundle.pages(tail, after):
                     self._note(page)
@@ -117,6 +123,23 @@ class Revocations:
         except (ArchiveError, TimeoutError):
             return not known.shared
         return tail.position >= noted
+
+    async def _runs_in_mirrors(self, bundle: Bundle) -> list[Run]:
+        """Raises unless it has read enough."""
+
+        async def runs_in(mark: str, place: str) -> list[Run] | None:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(NOTES_S):
+                    found = await control_runs([mirror := bundle.at(self._open_store(place))])
+                    seen = (await gate.read(mirror)).gate
+                    return found.runs if seen and seen.mirror == mark else None
+            return None
+
+        mirrors = self._log.state.bundle.mirrors
+        found = [runs for runs in await attempt_all(starmap(runs_in, mirrors.read.items())) if runs is not None]
+        if len(found) < mirrors.reads_needed:
+            raise ArchiveError("a mirror of the recovery bundle is away")
+        return [run for runs in found for run in runs]
 
     async def _noted_position(self) -> int:
         """How far the snapshots' place says that the log has come. The status must not need that place."""
@@ -127,6 +150,8 @@ class Revocations:
                 for name in POSITION, ABANDONMENT:
                     if (note := await beside.read(name)) and note.origin == self._log.state.bundle.origin:
                         position = max(position, note.position)
+                runs = (await control_runs([beside])).runs
+                position = max([position, *(run.after for run in runs if run.origin == self._log.state.bundle.origin)])
         return position
 
     def _note(self, page: list[bytes]) -> None:

@@ -6,12 +6,17 @@ from collections.abc import AsyncIterator, Callable
 from functools import cache
 
 from efface.base.environment import Environment
-from efface.base.tasks import attempt
+from efface.base.tasks import attempt, attempt_all
+from efface.bundle.recovery_log.reading import control_runs
+from efface.bundle.recovery_log.runs import whole_tail
+from efface.bundle.recovery_log.segments import Run
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
 from efface.bundle.succession import follow_moves
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
+
+MIRROR_S = 1.0
 
 
 class Contradicted(ArchiveError):
@@ -26,10 +31,24 @@ class Site:
     def __init__(self, env: Environment, log: Log, open_store: Callable[[str], ObjectStore]) -> None:
         self._env, self._log, self._state, self.open_store = env, log, log.state, cache(open_store)
         self.generation = 0  # the highest that this node has heard of
+        self._seen: tuple[ObjectStore | None, int] = (
+            None,
+            0,
+        )  # a place, and how far its tail was when last read or written
+        self._has_compared = False  # this start has found all of the recovery log's entries in its own log
 
     @property
     def booted(self) -> bool:
         return self._log.booted
+
+    @property
+    def checkpointed(self) -> int:
+        """How far the tail in force goes."""
+        return self._seen[1] if self._seen[0] is self.open_store(self._env.settings.bundle_path) else 0
+
+    def see(self, bundle: Bundle, tail: Tail | None) -> None:
+        is_ours = tail and not tail.moved_to and tail.origin == self._state.bundle.origin
+        self._seen = bundle.store, tail.position if tail and is_ours else 0
 
     @contextlib.asynccontextmanager
     async def within(self, timeout_s: float, place: str = "") -> AsyncIterator[None]:
@@ -42,9 +61,14 @@ class Site:
 
     async def find(self, only_reads: bool = False) -> tuple[Bundle, Tail | None]:
         first = Bundle.of(self._env.config, self.open_store(self._env.settings.bundle_path))
-        bundle, tail = await follow_moves(first, self.open_store, only_reads)
+        try:
+            bundle, tail = await follow_moves(first, self.open_store, only_reads)
+        except ArchiveError:
+            self.see(first, None)
+            raise
         self.generation = max(self.generation, tail.generation if tail else 0)
         self.require_owner()
+        self.see(bundle, tail)
         return bundle, tail
 
     def require_owner(self) -> None:
@@ -63,10 +87,26 @@ class Site:
         """Whether our log holds all that the tail does. If not, the two have forked.
 
         What our log only lacks must come from the cluster: if the cluster lacks it too, all its disks are old.
+        So a start goes by the recovery log too.
         """
-        if not (is_contained := await self._follow(bundle, tail)):
+        is_contained = await self._follow(bundle, tail)
+        if not self._has_compared:
+            tail = await self.whole(bundle)
+            self._has_compared = is_contained = is_contained and await self._follow(bundle, tail)
+        if not is_contained:
             await self._require_no_stray(bundle, tail)
         return is_contained
+
+    async def whole(self, bundle: Bundle) -> Tail:
+        """The tail, continued by the recovery log. A mirror that is away must not keep the nodes from starting."""
+
+        async def runs_in(place: str) -> list[Run]:
+            async with self.within(MIRROR_S, place):
+                return (await control_runs([bundle.at(self.open_store(place))])).runs
+
+        known = self._state.bundle
+        found = await attempt_all(map(runs_in, dict.fromkeys(known.mirrors.read.values())))
+        return await whole_tail(bundle, [run for runs in found for run in runs or ()], known.generation)
 
     async def _require_no_stray(self, bundle: Bundle, tail: Tail) -> None:
         """Copies of the nodes' own etcd may commit one entry that was under way, and that the cluster then dropped.

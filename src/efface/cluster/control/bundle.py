@@ -1,9 +1,10 @@
 """What the cluster state knows of the recovery bundle."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from efface.cluster.control import commands as c
 from efface.cluster.control.keyring import Keyring
+from efface.cluster.control.mirrors import Mirrors
 
 ANY_KEY = b""  # among a shard's signers, until its binder is known to be under a logged key
 
@@ -19,6 +20,13 @@ class BundleState(Struct):
     signers: dict[int, list[bytes]] = {}  # by shard: the keys that its binder may be under, the oldest first
     adoption: str = ""  # the last time that the nodes went on with a copy of it
     adopted_terms: list[int] = []  # each shard's term then. A binder of that term or an earlier one may be old
+    moved_at: int = 0  # the position of the last stage of a move
+    mirrors: Mirrors = field(default_factory=Mirrors)
+
+    @property
+    def placed_at(self) -> int:
+        """The recovery log takes the control log's entries only once the tail has come so far."""
+        return max(self.decided_at, self.moved_at)
 
     @property
     def shared(self) -> bool:
@@ -54,7 +62,7 @@ class BundleState(Struct):
                 self.decided_at, self.origin, self.seen_by = position, command.origin, ()
                 self.generation, self.signers = command.generation, {}
         if self.decided_at == position:
-            self.irrevocable_at = position
+            self.irrevocable_at, self.mirrors = position, Mirrors(changed_at=position)
 
 
 def sharers(state: Keyring) -> tuple[str, ...]:

@@ -1,6 +1,7 @@
 """Looks out for places that were abandoned while they were away. Until they are told, a restore would take them."""
 
 from efface.base.tasks import attempt_all
+from efface.bundle.recovery_log.runs import whole_tail
 from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.succession import note_abandonment
 from efface.bundle.tail import TAIL, Bundle, Tail
@@ -43,6 +44,8 @@ class Disowning:
             return False
         if is_behind := tail.position < note.position:
             await self._follower.bundled(note.position)  # it may be the one in force, under another name
+            is_behind = (await whole_tail(bundle)).position < note.position
+        if is_behind:
             await note_abandonment(bundle, note)
         return is_behind
 

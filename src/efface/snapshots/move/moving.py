@@ -21,6 +21,7 @@ from typing import NoReturn
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.bundle import facts, succession
+from efface.bundle.recovery_log import gate, reading, segments
 from efface.bundle.stores.objects import (
     BALLAST,
     HAS_HAD_BALLAST,
@@ -169,8 +170,15 @@ class ArchiveMover:
             await self._require_stage(move, "switching")
             async with _if_it_answers():
                 await facts.close(source, known.generation, self._state.position)
+                await self._close_log(source, self._state.position)
             readable = forgiving(source, self._snapshots.marker, set()) if move.salvages else source
             await facts.copy(readable, target.bundle)  # the primaries save again what is missing there
+            await reading.copy(readable, target.bundle)
+
+    async def _close_log(self, store: ObjectStore, position: int) -> None:
+        """In a new place too, whose gate may be left from an earlier time, and lack the fences since."""
+        known = self._state.bundle
+        await gate.close(Bundle.of(self._env.config, store), known.origin, known.generation, position)
 
     async def _try_places(self, move: ArchiveMove, marker: str) -> None:
         """Of a move that abandons. Erasures wait, and no heartbeat is written, so each step has a limit."""
@@ -360,14 +368,17 @@ class ArchiveMover:
             if not move.abandon:  # which has copied what it could
                 await source.require()
                 await facts.close(source.store, self._state.bundle.generation, began)
+                await self._close_log(source.store, began)
+                await self._close_log(target.bundle, began)
                 await facts.copy(source.store, target.bundle)
+                await reading.copy(source.store, target.bundle)
             await succession.move(source, target.bundle, confirm)
             if move.abandon or not self._snapshots.marker:  # else the snapshots need them if the new place is lost
                 await self._delete_facts(move, "switching", source.store)
 
     async def _delete_facts(self, move: ArchiveMove, stage: c.MoveStage, store: ObjectStore) -> None:
         """It is done again after the switch, since a primary writes to a bucket before it looks at the gate."""
-        names = await facts.names_in(store)
+        names = [*await facts.names_in(store), *await segments.names_in(store)]
         await self._require_stage(move, stage)
         await store.delete(list(map(str, names)))
 
@@ -401,6 +412,8 @@ class ArchiveMover:
                     await disown(store, marker)
                 else:
                     await succession.note_abandonment(Bundle.of(self._env.config, store), note)
+        if self._moves_tail(target):
+            await self._close_log(target.bundle, self._state.position)
         async with _if_it_answers():
             await self._move_tail(move, target)
         bundle = Bundle.of(self._env.config, target.bundle)

@@ -10,6 +10,9 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base.config.settings import ConfigError
 from efface.bundle import succession
+from efface.bundle.recovery_log import runs
+from efface.bundle.recovery_log.reading import Runs, control_runs
+from efface.bundle.recovery_log.segments import Run
 from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.tail import Bundle, Tail
@@ -40,6 +43,8 @@ class Remains:
         self.log = Bundle(bundle, head.cluster, credentials, public_key)
         self._holder = self.log  # of the tail: the old place, if a move was cut off just after it had marked that one
         self.tail: Tail | None = None  # formats 1 and 2 have none
+        self.recorded = Runs([], True)  # what the recovery log adds to it
+        self._noted_runs: list[Run] = []  # in the snapshots' place
         self.heartbeat: heartbeats.LeaderHeartbeat | None = (
             None  # in the snapshots' place, as of before the bundle was read
         )
@@ -73,8 +78,9 @@ class Remains:
             raise ConfigError(f"the recovery bundle has moved from {bundle.place} to {head.moved_to}")
         remains = cls(content, bundle, operator_key, head)
         remains.heartbeat = await heartbeats.read(content, head.cluster)
-        remains.noted = await remains.log.at(content).read(succession.POSITION)
+        await remains._read_notes()
         await remains.refresh()
+        remains.recorded = await control_runs([remains.log])  # before the tail, for which a living cluster deletes it
         remains.tail = tail = await remains.log.read()
         if tail and tail.moved_to:
             remains._holder = remains.log.at(open_store(tail.moved_to)) if tail.is_incoming else remains.log
@@ -83,10 +89,26 @@ class Remains:
                 succession.require_unmoved(remains.log, tail)
         return remains
 
+    async def _read_notes(self) -> None:
+        """A run there shows that the bundle had come as far as its start. Its own entries may not have got there."""
+        beside = self.log.at(self.site.content)
+        found, self.noted = (await control_runs([beside])).runs, await beside.read(succession.POSITION)
+        notes = [*([self.noted] if self.noted else []), *(Tail(run.origin, run.generation, run.after) for run in found)]
+        self.noted = max(notes, key=lambda note: (note.generation, note.position), default=None)
+        self._noted_runs = [run for run in found if self.noted and run.generation == self.noted.generation]
+
+    @property
+    def _runs(self) -> list[Run]:
+        return runs.counting(self.tail, self.recorded.runs) if self.tail else []
+
+    @property
+    def whole_tail(self) -> Tail:
+        return runs.continued(self.tail or Tail("", 0), self._runs)
+
     @property
     def bundled_through(self) -> int:
         """How far the bundle itself has the log."""
-        return max([self.tail.position if self.tail else 0, *(part.last for part in self.catalog.log)])
+        return max([self.whole_tail.position, *(part.last for part in self.catalog.log)])
 
     @property
     def whereabouts(self) -> str:
@@ -105,7 +127,13 @@ class Remains:
             others = [*others, earlier := LocalLog(apsw.Connection(""))]
             for part in parts:
                 earlier.append([(c.decode(raw), raw) for raw in await read_log_part(self.site.bundle, part)])
-        async for page in united(self._holder.pages(self.tail or Tail("", 0)), others):
+        strays = await runs.strays(self._holder, whole := self.whole_tail, self._runs)
+
+        def noted_after(position: int, link: bytes) -> list[bytes]:
+            """They must not make an old copy of the bundle look like the present one."""
+            return runs.continuation(link, self._noted_runs) if self.noted and self.noted.position <= position else []
+
+        async for page in united(self._holder.pages(whole), others, noted_after, strays):
             yield page
 
     async def replay(self, pages: Pages, keep: Callable[[list[bytes]], object] | None = None) -> None:
@@ -131,7 +159,7 @@ class Remains:
     async def require_current(self) -> None:
         """Of the log that was replayed: neither place may show that the cluster went on without this bundle."""
         content, bundle, marker = self.site.content.place, self.site.bundle.place, self.state.snapshots.marker
-        successor = self.tail and await succession.successor_of(self.log, self.tail, self.site.stores)
+        successor = self.tail and await succession.successor_of(self.log, self.whole_tail, self.site.stores)
         if successor or (marker and await self.site.is_disowned(marker)):
             raise ConfigError(
                 f"{bundle} was abandoned by `efface snapshot move --abandon`, and lacks the erasures since. Give the"

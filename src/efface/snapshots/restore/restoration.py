@@ -218,7 +218,7 @@ async def restore(
             # Now the log holds all that the old cluster ever acknowledged.
             found = replace(await survey(source, log_file), folders=first.folders, doubt=first.doubt)
             found = replace(found, caveat=caveat_of(first))
-            if found.remains.tail != tail:
+            if not found.remains.tail or found.remains.tail.tag != tail.tag:
                 raise ConfigError(
                     f"another restore has claimed {source.bundle} since this one did. Nothing was written"
                 )

@@ -6,13 +6,12 @@ any other.
 """
 
 # ruff: noqa: F403
-import hashlib
-
 import msgspec
 from msgspec import Struct
 
 from efface.base.errors import LaterFormat
 from efface.base.versions import SPOKEN
+from efface.bundle.tail import link_of as link_of
 from efface.cluster.control.commands import admin, erasures, keys, nodes, recovery, shards, snapshots, tenants, upgrade
 from efface.cluster.control.commands.admin import *
 from efface.cluster.control.commands.base import *
@@ -82,7 +81,3 @@ class _Versioned(Struct, array_like=True):
 def require_known(version: int) -> None:
     if not 1 <= version <= FORMAT:
         raise LaterFormat("the control log", version)
-
-
-def link_of(raw: bytes) -> bytes:
-    return hashlib.sha256(raw).digest()

@@ -54,6 +54,18 @@ class BinderKey(Base):
     found: bytes  # the key of the binder that the bundle has now. No key from before that one counts any more
 
 
+class SetMirrors(Base):
+    """One step in a change of the mirrors that count (mirrors.py). It is void after another since `changed_at`."""
+
+    since = 6
+
+    changed_at: int
+    written: dict[str, str]
+    read: dict[str, str]
+    is_settled: bool
+    checkpointed: int
+
+
 class RunsOn(Base):
     """The host on which the node runs now, as base/presence.py names it."""
 
@@ -135,6 +147,7 @@ RecoveryCommand = (
     | BinderMade
     | BinderKey
     | BundleAdopted
+    | SetMirrors
     | RunsOn
     | LeasesLapsed
     | LogSubjects

@@ -1,0 +1,72 @@
+"""Reads and copies the recovery log. A checkpoint may delete a segment at any time, so read the checkpoint later."""
+
+import contextlib
+from collections.abc import AsyncIterator, Iterable
+from typing import NamedTuple
+
+from efface.base.tasks import TaskGroup, paced, together
+from efface.bundle.recovery_log import segments
+from efface.bundle.recovery_log.segments import CONTROL, Contents, Entry, Run
+from efface.bundle.stores.objects import Conflict, ObjectStore
+from efface.bundle.tail import Bundle
+
+PARALLEL = 16
+
+
+class Entries(NamedTuple):
+    entries: list[Entry]
+    is_whole: bool  # else some may be missing
+
+
+class Runs(NamedTuple):
+    runs: list[Run]
+    is_whole: bool
+
+
+async def read(bundle: Bundle, names: Iterable[str]) -> AsyncIterator[tuple[str, Contents]]:
+    """Those that are still there."""
+    async for some in paced(names, PARALLEL):
+        async with TaskGroup() as group:
+            reads = [group.start(bundle.store.get(name)) for name in some]
+        async for [(name, done)] in paced(zip(some, reads, strict=True), 1):
+            if stored := done.result():
+                yield name, segments.contents_of(bundle, stored.data)
+
+
+async def shard_entries(places: Iterable[Bundle], shard: int) -> Entries:
+    found = []
+    for bundle in places:
+        async for _, (records, is_whole) in read(
+            bundle, await segments.names_in(bundle.store, segments.mask_of(shard))
+        ):
+            found.append(
+                Entries([each for each in records if isinstance(each, Entry) and each.shard == shard], is_whole)
+            )
+    return merged(found)
+
+
+def merged(parts: list[Entries]) -> Entries:
+    entries = dict.fromkeys(entry for part in parts for entry in part.entries)
+    return Entries(sorted(entries, key=lambda entry: entry.stamp), all(part.is_whole for part in parts))
+
+
+async def control_runs(places: Iterable[Bundle]) -> Runs:
+    runs, is_whole = list[Run](), True
+    for bundle in places:
+        async for _, contents in read(bundle, await segments.names_in(bundle.store, CONTROL)):
+            runs += [record for record in contents.records if isinstance(record, Run)]
+            is_whole &= contents.is_whole
+    return Runs(runs, is_whole)
+
+
+async def copy(source: ObjectStore, target: ObjectStore) -> None:
+    """Once the source's gate is closed. Any copy of a segment then has all that was acknowledged of it."""
+
+    async def copy_one(name: str) -> None:
+        if stored := await source.get(name):
+            with contextlib.suppress(Conflict):
+                await target.swap(name, stored.data, None)
+
+    present = set(await segments.names_in(target))
+    async for some in paced([name for name in await segments.names_in(source) if name not in present], PARALLEL):
+        await together(*map(copy_one, some))

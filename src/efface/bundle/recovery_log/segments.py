@@ -1,0 +1,132 @@
+"""The recovery log's objects. A segment is a series of frames, each of which holds the records of one group commit.
+
+In a bucket a segment has one frame. In a folder the first is written whole and the rest are appended, so the last may
+be torn. Its name has a mask of what it may hold, so that a reader of one shard skips most.
+"""
+
+import contextlib
+import re
+import secrets
+import struct
+import zlib
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from efface.bundle.recovery_log.gate import FOLDER
+from efface.bundle.sealing import seal, unseal
+from efface.bundle.stores.objects import ArchiveError, ObjectStore
+from efface.bundle.tail import Bundle
+
+SHARD_BITS = 127
+CONTROL = 1 << SHARD_BITS  # in a mask
+TWICE_BYTES = 32 << 10  # a frame up to this size is stored twice, so that damage in one spot costs nothing
+
+_NAME = re.compile(rf"{FOLDER}/([0-9a-f]{{32}})-[0-9a-f]{{16}}")
+_MAGIC = b"efface-frame-1\n"
+_HEAD = struct.Struct(f">{len(_MAGIC)}s16sII")  # then the key's salt, the frame's number and its length
+_CHECKSUM = struct.Struct(">I")
+
+Stamp = tuple[int, int, int]  # a generation, a term and a number, which order a shard's entries
+
+
+class Entry(Struct, array_like=True, frozen=True, tag=0, gc=False):
+    """Of a shard. Its primary has sealed it under a key that only the binder has."""
+
+    shard: int
+    generation: int
+    term: int
+    number: int
+    sealed: bytes
+
+    @property
+    def stamp(self) -> Stamp:
+        return self.generation, self.term, self.number
+
+    @property
+    def size(self) -> int:
+        return len(self.sealed)
+
+    @property
+    def mask(self) -> int:
+        return mask_of(self.shard)
+
+
+class Run(Struct, array_like=True, frozen=True, tag=1, gc=False):
+    """Consecutive entries of the control log."""
+
+    origin: str
+    generation: int
+    after: int  # the bundle held the log through this position already
+    previous: bytes  # the link there
+    entries: list[bytes]
+
+    @property
+    def last(self) -> int:
+        return self.after + len(self.entries)
+
+    @property
+    def size(self) -> int:
+        return sum(map(len, self.entries))
+
+    @property
+    def mask(self) -> int:
+        return CONTROL
+
+
+Record = Entry | Run
+
+
+class Contents(NamedTuple):
+    records: list[Record]
+    is_whole: bool  # no frame is damaged
+
+
+def mask_of(shard: int) -> int:
+    return 1 << shard % SHARD_BITS
+
+
+def new_name(mask: int) -> str:
+    return f"{FOLDER}/{mask:032x}-{secrets.token_hex(8)}"
+
+
+def own(names: Iterable[str], mask: int = 0) -> list[str]:
+    """The segments among them. With a mask, only those that may hold any of that."""
+    found = filter(None, map(_NAME.fullmatch, names))
+    return sorted(name[0] for name in found if not mask or int(name[1], 16) & mask)
+
+
+async def names_in(store: ObjectStore, mask: int = 0) -> list[str]:
+    return own(await store.names(FOLDER), mask)
+
+
+def frame(bundle: Bundle, number: int, records: list[Record]) -> bytes:
+    """A large one is followed only by a second head, so that damage to the first is not taken for a torn end."""
+    salt = secrets.token_bytes(16)
+    sealed = seal(bundle.key(salt), FOLDER, records)
+    first = _head(salt, number, len(sealed)) + sealed
+    return first + (first if len(sealed) <= TWICE_BYTES else _head(salt, number, 0))
+
+
+def _head(salt: bytes, number: int, length: int) -> bytes:
+    head = _HEAD.pack(_MAGIC, salt, number, length)
+    return head + _CHECKSUM.pack(zlib.crc32(head))
+
+
+def contents_of(bundle: Bundle, data: bytes) -> Contents:
+    opened, last, at = dict[int, list[Record]](), 0, 0
+    while 0 <= (at := data.find(_MAGIC, at)) <= len(data) - _HEAD.size - _CHECKSUM.size:
+        head, start = data[at : at + _HEAD.size], at + _HEAD.size + _CHECKSUM.size
+        _, salt, number, length = _HEAD.unpack(head)
+        at += 1
+        if data[start - _CHECKSUM.size : start] == _CHECKSUM.pack(zlib.crc32(head)) and start + length <= len(data):
+            last, at = max(last, number), start + length
+            if number not in opened:
+                with contextlib.suppress(ArchiveError):
+                    opened[number] = unseal(bundle.key(salt), FOLDER, data[start:at], list[Record])
+    return Contents([record for number in sorted(opened) for record in opened[number]], len(opened) > last)
+
+
+def entries_in(bundle: Bundle, data: bytes) -> list[Entry]:
+    return [record for record in contents_of(bundle, data).records if isinstance(record, Entry)]
