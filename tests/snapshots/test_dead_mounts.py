@@ -6,6 +6,7 @@ import threading
 
 import pytest
 
+from efface.base.page_cache import read_if_cached
 from efface.bundle.stores import folder, threads
 from efface.bundle.stores.objects import ArchiveError
 
@@ -63,3 +64,22 @@ async def test_a_change_of_mounts_ends_a_long_pause(monkeypatch):
     finally:
         ended.set()
         await asyncio.gather(*hung)
+
+
+async def test_only_a_short_cached_file_on_the_own_disk_is_read_without_a_thread(tmp_path, monkeypatch):
+    (tmp_path / "short").write_bytes(b"0123456789")
+    (tmp_path / "long").write_bytes(bytes(folder.LOOP_BYTES + 1))
+    if not (threads.is_on_own_disk(tmp_path) and read_if_cached(f"{tmp_path}/short", 0, None, 10)):
+        pytest.skip("this system cannot tell what is cached")
+    calls, run = [], threads.Threads.run
+    monkeypatch.setattr(threads.Threads, "run", lambda self, action: calls.append(action) or run(self, action))
+    store = folder.FolderStore(tmp_path)
+    short = await store.get("short")
+    assert (short.data, await store.get_range("short", 8, 20), len(calls)) == (b"0123456789", b"89", 0)
+    assert (len((await store.get("long")).data), await store.get("absent"), len(calls)) == (
+        folder.LOOP_BYTES + 1,
+        None,
+        2,
+    )
+    monkeypatch.setattr(folder, "is_on_own_disk", lambda _: False)
+    assert (await folder.FolderStore(tmp_path).get("short"), len(calls)) == (short, 3)

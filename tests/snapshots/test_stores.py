@@ -234,6 +234,8 @@ async def test_a_claim_of_a_folder_stops_an_earlier_writer_that_is_discarding(tm
 
 @pytest.mark.parametrize("code", [errno.ESTALE, errno.ENOENT])
 async def test_a_file_that_another_machine_replaces_during_a_read_is_opened_again(tmp_path, monkeypatch, code):
+    monkeypatch.setattr(FolderStore, "_is_on_own_disk", False)
+
     def open_once_in_vain(path, *arguments):
         if next(turns) % 2 == 0:
             raise OSError(code, os.strerror(code))

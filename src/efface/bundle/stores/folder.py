@@ -30,6 +30,7 @@ from typing import BinaryIO, TypeVar
 
 from efface.base.birth_times import birth_ns
 from efface.base.config.files import sync_folder
+from efface.base.page_cache import read_if_cached
 from efface.base.reserve import fits_a_backup
 from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Full, Identity, Stored, TakenOver, Times
 from efface.bundle.stores.threads import Threads, is_on_own_disk
@@ -37,6 +38,7 @@ from efface.bundle.stores.threads import Threads, is_on_own_disk
 T = TypeVar("T")
 
 TIMEOUT_S = 120.0
+LOOP_BYTES = 256 << 10  # the most that is read on the event loop
 SWAP_TRIES = 12
 PAUSE_S = 0.002  # at most, and doubling, between rivals that have deleted each other's drafts
 PUBLISHED_WITHIN_NS = 30 * 10**9  # from the writing of a draft to its renaming
@@ -114,7 +116,14 @@ class FolderStore:
         return FolderStore(self._root, drafts, self._threads)
 
     async def get(self, name: str) -> Stored | None:
+        if (data := await self._read_cached(name, 0, None)) is not None:
+            return Stored(data, _tag_of(data))
         return await self._run(lambda: _read(self._root / name))
+
+    async def _read_cached(self, name: str, start: int, end: int | None) -> bytes | None:
+        """A thread would cost several times as much, since it fetches the interpreter's lock after each system call."""
+        await asyncio.sleep(0)
+        return read_if_cached(f"{self.place}/{name}", start, end, LOOP_BYTES) if self._is_on_own_disk else None
 
     async def reread(self, name: str, before: Stored) -> Stored | None:
         return await self.get(name)
@@ -141,7 +150,7 @@ class FolderStore:
             file.seek(start)
             return file.read(end - start)
 
-        return await self._run(lambda: _with_file(self._root / name, read))
+        return await self._read_cached(name, start, end) or await self._run(lambda: _with_file(self._root / name, read))
 
     async def put(self, name: str, data: bytes) -> None:
         await self._write(name, data, lambda: True)
