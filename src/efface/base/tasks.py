@@ -1,9 +1,8 @@
 """The few shapes of concurrency that the rules use. All time comes from the event loop, so a simulation can own it."""
 
 import asyncio
-import contextlib
 import inspect
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
 from contextvars import ContextVar
 from itertools import islice
 from types import TracebackType
@@ -67,6 +66,38 @@ class Signal:
             await self.wait(max(left_s, 0.001))
 
 
+class Condition(Signal):
+    """Resumes a task in `until` only when its condition holds. So `notify` must come after the change, not before."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._conditions: dict[asyncio.Future[None], Callable[[], object]] = {}
+
+    def notify(self) -> None:
+        for waiter in self._waiters:
+            _wake(waiter)
+        for waiter, holds in self._conditions.items():
+            if not waiter.done() and holds():
+                waiter.set_result(None)
+
+    async def until(self, holds: Callable[[], object], timeout_s: float, otherwise: str) -> None:
+        if holds():
+            return
+        loop = asyncio.get_running_loop()
+        deadline_s = loop.time() + timeout_s
+        while (left_s := deadline_s - loop.time()) > 0:
+            self._conditions[waiter := loop.create_future()] = holds
+            timer = loop.call_later(max(left_s, 0.001), _wake, waiter)
+            try:
+                await waiter
+            finally:
+                timer.cancel()
+                del self._conditions[waiter]
+            if holds():
+                return
+        raise Unavailable(otherwise)
+
+
 def _wake(waiter: asyncio.Future[None]) -> None:
     if not waiter.done():
         waiter.set_result(None)
@@ -84,23 +115,19 @@ class Cancellation:
             raise asyncio.CancelledError from None
 
 
-@contextlib.contextmanager
-def _until_next_try() -> Iterator[None]:
-    try:
-        yield
-    except Internal as bug:
-        if report := report_bug.get():
-            report(bug)
-    except Unavailable:
-        pass
+def _report_if_bug(failure: Unavailable) -> None:
+    if isinstance(failure, Internal) and (report := report_bug.get()):
+        report(failure)
 
 
 async def every(interval_s: float, step: Callable[[], Awaitable[object]], wake: Signal | None = None) -> NoReturn:
     """Repeats an idempotent step, sooner when woken. A step that finds something unavailable is left to the next."""
     cancellation = Cancellation()
     while True:
-        with _until_next_try():
+        try:
             await step()
+        except Unavailable as failure:
+            _report_if_bug(failure)
         cancellation.check()
         await (wake.wait if wake else asyncio.sleep)(to_tick_s(interval_s))
 
@@ -109,8 +136,10 @@ async def insist(step: Callable[[], Awaitable[T]], pause_s: float = 0.1) -> T:
     """Repeats a step until it is available."""
     cancellation = Cancellation()
     while True:
-        with _until_next_try():
+        try:
             return await step()
+        except Unavailable as failure:
+            _report_if_bug(failure)
         cancellation.check()
         await asyncio.sleep(pause_s)
 

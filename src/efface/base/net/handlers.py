@@ -49,7 +49,7 @@ class Handlers:
                 return answer(wire.OK, _encoded(reply))
         except Exception as error:
             return self._fail(kind, error, answer)
-        task = asyncio.ensure_future(reply)
+        task = asyncio.get_running_loop().create_task(reply) if isinstance(reply, CoroutineType) else reply
         self.running.add(task)
         return task.add_done_callback(partial(self._finish, kind, answer))
 
