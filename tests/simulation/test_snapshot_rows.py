@@ -20,6 +20,7 @@ from tests.simulation.plain import Plain, record, summary
 from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, scenario, summarise, write
 from tests.simulation.schedule import simulate
+from tests.simulation.scripted import simulated
 from tests.simulation.test_snapshots import outcome, take, watch
 from tests.simulation.world import Shape
 
@@ -245,3 +246,15 @@ async def test_a_slice_may_take_over_an_hour_to_be_saved(clients):
     with mock.patch.object(saving, "save", slowly):
         snapshot = await clients.read("create_snapshot")
         await clients.world.until(lambda: not clients.world.etcd.state.snapshots.is_ready(snapshot.id), 3800)
+
+
+@simulated(purge_interval_s=60.0)
+async def test_a_replica_is_asked_once_for_all_the_tenants_of_a_burst(shop):
+    tenants = [shop.other(f"t{number}") for number in range(12)]
+    for one in tenants:
+        await one.store(record("a", f"secret of {one.name}", who="ada"), record("b", "kept"))
+    await shop.snapshot()
+    asks = watch(shop.clients, "ListErased", "ListGoneArtifacts")
+    for erasure in await asyncio.gather(*(one.erase("ada") for one in tenants)):
+        assert (await shop.certificate(erasure))["removed"]["snapshot_items"] == 1
+    assert len(asks) == 4  # each by the purge, and again by its verifier

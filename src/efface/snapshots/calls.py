@@ -7,7 +7,7 @@ from msgspec import Struct
 from efface.base.items import Item
 from efface.base.net.rpc import Call, Reply
 from efface.cluster.control.commands import Loss
-from efface.shard.calls import Read, ReadRanges, ToShard
+from efface.shard.calls import Read, ToShard
 from efface.snapshots.archive import Change
 from efface.snapshots.bundle import Turn
 from efface.snapshots.heartbeats import LeaderHeartbeat
@@ -184,11 +184,13 @@ class ErasedPage(Struct, array_like=True):
     next_bucket: int  # of the tombstone after those
 
 
-class ListErased(ReadRanges[ErasedPage]):
-    """The records and remote records that these tombstones reached."""
+class ListErased(ToShard[dict[bytes, ErasedPage]]):
+    """The records and remote records that tombstones reached, for as many of the tenants as fill a page.
 
-    tombstones: bytes
-    first_bucket: int  # for the first of them
+    It answers for the ranges that the shard owned at the call's position, or else is refused as moved.
+    """
+
+    asked: dict[bytes, tuple[bytes, int]]  # by tenant: its tombstones, and the first bucket for the first of them
 
 
 class GoneArtifacts(Struct, array_like=True):
@@ -197,10 +199,10 @@ class GoneArtifacts(Struct, array_like=True):
     seqnos: list[int] = []
 
 
-class ListGoneArtifacts(Read[GoneArtifacts]):
-    """Those that are dead and will not be rebuilt."""
+class ListGoneArtifacts(ToShard[dict[bytes, GoneArtifacts]]):
+    """Those that are dead and will not be rebuilt, for as many of the tenants as fill a page."""
 
-    first_bucket: int
+    first_buckets: dict[bytes, int]  # by tenant
 
 
 class Load(ToShard[None]):

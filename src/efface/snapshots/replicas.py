@@ -1,7 +1,9 @@
 """A store process's part in snapshots: it hands items out through the gate, and takes them back through the door."""
 
 import asyncio
+from collections.abc import AsyncIterator, Iterable
 from operator import attrgetter
+from typing import Any
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Head, Item
@@ -9,13 +11,16 @@ from efface.base.tasks import paced
 from efface.engine.catalog import BUCKETS, bucket_of
 from efface.engine.slice import Slice, steps
 from efface.engine.view import View
+from efface.shard.calls import ToShard
 from efface.shard.refilling import as_owned
+from efface.shard.routing import moved
 from efface.shard.store import Store
 from efface.shard.writes.markers import as_saved
 from efface.snapshots import calls
 from efface.snapshots.restore.headroom import Headroom
 
 SEQNOS_A_PAGE = 200_000
+_TENANTS_A_STEP = 16
 SCAN_HEADS = 4096
 
 # A give-up and a restore from folders change these under the same seqno.
@@ -28,15 +33,39 @@ class SnapshotService:
         self._headroom: dict[int, Headroom] = {}  # by shard
         store.as_reader(calls.ListSeqnos, _list_seqnos, lambda _: calls.StatePage({}, 0))
         store.as_reader(calls.Export, self._export, lambda c: ([], len(c.keys)))
-        store.as_reader(
-            calls.ListErased, _list_erased, lambda c: calls.ErasedPage({}, len(c.tombstones) // DIGEST_BYTES, 0)
-        )
-        store.as_reader(calls.ListGoneArtifacts, _list_gone_artifacts, lambda _: calls.GoneArtifacts(b"", 0))
+        self._env.net.handle(calls.ListErased, self._list_erased)
+        self._env.net.handle(calls.ListGoneArtifacts, self._list_gone_artifacts)
         self._env.net.handle(calls.Load, lambda call: self._env.pace.run(self._load(call)))
 
     async def _export(self, view: View, call: calls.Export) -> tuple[list[Item], int]:
         items, used = await self._env.pace.run(view.export_committed(call.keys))
         return [as_saved(self._state, call.tenant, item) for item in items], used
+
+    async def _list_erased(self, call: calls.ListErased) -> dict[bytes, calls.ErasedPage]:
+        pages, listed = dict[bytes, calls.ErasedPage](), 0
+        async for tenant, view in self._views(call, call.asked):
+            tombstones, first_bucket = call.asked[tenant]
+            nothing = calls.ErasedPage({}, len(tombstones) // DIGEST_BYTES, 0)
+            pages[tenant] = page = await _list_erased(view, tombstones, first_bucket) if view else nothing
+            if self._state.tenants[tenant].flipped_at > call.position:
+                raise moved()
+            if (listed := listed + sum(map(len, page.records.values())) // DIGEST_BYTES) >= SEQNOS_A_PAGE:
+                break
+        return pages
+
+    async def _list_gone_artifacts(self, call: calls.ListGoneArtifacts) -> dict[bytes, calls.GoneArtifacts]:
+        pages, scanned = dict[bytes, calls.GoneArtifacts](), 0
+        async for tenant, view in self._views(call, call.first_buckets):
+            first_bucket = call.first_buckets[tenant]
+            pages[tenant] = await _list_gone_artifacts(view, first_bucket) if view else calls.GoneArtifacts(b"", 0)
+            if view and (scanned := scanned + len(view.catalog.artifact_keys)) >= SEQNOS_A_PAGE:
+                break
+        return pages
+
+    async def _views(self, call: ToShard[Any], tenants: Iterable[bytes]) -> AsyncIterator[tuple[bytes, View | None]]:
+        async for some in paced(tenants, _TENANTS_A_STEP):
+            for tenant in some:
+                yield tenant, await self._store.view(call.shard, tenant, call.position)
 
     async def _load(self, call: calls.Load) -> None:
         await self._store.follower.reach(call.position)
@@ -93,9 +122,9 @@ async def _list_seqnos(view: View, call: calls.ListSeqnos) -> calls.StatePage:
     return calls.StatePage(states, end % BUCKETS)
 
 
-async def _list_erased(view: View, call: calls.ListErased) -> calls.ErasedPage:
-    page, first, listed = calls.ErasedPage({}, 0, 0), call.first_bucket, 0
-    async for tombstones in paced(unpack(call.tombstones), 64):
+async def _list_erased(view: View, asked: bytes, first: int) -> calls.ErasedPage:
+    page, listed = calls.ErasedPage({}, 0, 0), 0
+    async for tombstones in paced(unpack(asked), 64):
         gainers = _dead_gainers(view, tombstones)
         for tombstone in tombstones:
             keys = view.catalog.heads.covered(tombstone, True)
@@ -132,11 +161,11 @@ def _is_gone(view: View, head: Head) -> bool:
     return head.purged and not view.catalog.has_future(head.key)
 
 
-async def _list_gone_artifacts(view: View, call: calls.ListGoneArtifacts) -> calls.GoneArtifacts:
+async def _list_gone_artifacts(view: View, first_bucket: int) -> calls.GoneArtifacts:
     catalog, gone = view.catalog, dict[bytes, int]()
-    end = _page_end(call.first_bucket, len(catalog.artifact_keys))
+    end = _page_end(first_bucket, len(catalog.artifact_keys))
     async for keys in paced(list(catalog.artifact_keys), SCAN_HEADS):
-        page = [key for key in keys if call.first_bucket <= bucket_of(key) < end]
+        page = [key for key in keys if first_bucket <= bucket_of(key) < end]
         heads = (head for head in map(catalog.heads.get, page) if head and not _lives_on(view, head))
         gone |= {head.key: head.seqno for head in heads if _is_gone(view, head)}
     return calls.GoneArtifacts(b"".join(gone), end % BUCKETS, list(gone.values()))

@@ -222,11 +222,12 @@ class SnapshotWorker:
         section, whole = await self._claim(call.brief.ticket), self._state.snapshots.newest_whole
         erased, removed, damage = dict[bytes, Erased](), Counter[bytes](), list[str]()
         is_outdated = self._state.snapshots.has_outdated
+        is_held = section.site.holds_plain  # a writer that crashed may have left plain files
+        held = {tenant: its for tenant, its in call.targets.items() if its and (is_held or tenant in section.slices)}
+        reach_of = await self._reach.of_all(section.site, call.brief, held)
 
         async def reach(tenant: bytes) -> None:
-            # A writer that crashed may have left plain files.
-            if (targets := call.targets[tenant]) and (tenant in section.slices or section.site.holds_plain):
-                erased[tenant] = await self._reach.of(section.site, call.brief, tenant, targets)
+            erased[tenant] = await reach_of(tenant)
 
         async def purge_slice(tenant: bytes) -> None:
             if call.targets[tenant] is None:
@@ -238,16 +239,16 @@ class SnapshotWorker:
                 except Damaged as failure:
                     damage.append(f"{failure}, and is given up once a new snapshot does without it")
 
-        await for_each(call.targets, reach)  # first, since any of them may have to wait for another shard
+        await for_each(held, reach)  # first, since any of them may have to wait for another shard
         await section.for_each(call.targets, purge_slice)
         return calls.Purged(section.losses, await section.finish(), +removed, min(damage, default=""))
 
     async def _verify(self, call: calls.VerifySlices) -> calls.Verified:
         site, ticket = self._site(), call.brief.ticket
+        reach_of = await self._reach.of_all(site, call.brief, {t: its for t, its in call.targets.items() if its})
 
         async def erased(tenant: bytes) -> Erased | None:
-            targets = call.targets[tenant]
-            return await self._reach.of(site, call.brief, tenant, targets) if targets else None
+            return await reach_of(tenant) if call.targets[tenant] else None
 
         return calls.Verified([], await verify.leftovers(site, ticket, call.targets, erased))
 

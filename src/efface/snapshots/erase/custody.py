@@ -6,6 +6,7 @@ that shard, by any subject, and the nodes' batching is the archive's too.
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -29,11 +30,11 @@ from efface.shard.calls import REMOVED
 from efface.snapshots import calls, heartbeats
 from efface.snapshots.dispatch import Dispatcher, Waiting
 from efface.snapshots.erase import verify
-from efface.snapshots.sites import for_each
 
 ASK_S = 10.0
 ERASURES_AGAIN = 5000  # in one step
 PART_BYTES = 4 << 20
+TENANTS_A_CALL = 256
 RECKON_S = 0.1  # at least, between two looks through all open erasures
 
 Targets = dict[bytes, calls.Targets | None]
@@ -188,13 +189,14 @@ class ArchiveCustodian:
 
     async def _still_gone(self, debt: Debt, baseline: Targets) -> Targets:
         """The purge rightly leaves an id that has been posted again since the verifier's first look, even briefly."""
-        kept = dict(baseline)
-        for tenant, marked in baseline.items():
-            if marked and marked.gone_artifacts and not self._state.tenants[tenant].gone:
-                seqnos = await self._gone_artifacts(debt, tenant)
-                keys = {key for key, seqno in seqnos.items() if seqno <= marked.gone_through}
-                gone = b"".join(filter(keys.__contains__, unpack(marked.gone_artifacts)))
-                kept[tenant] = replace(marked, gone_artifacts=gone)
+        kept, tenants = dict(baseline), self._state.tenants
+        asked = {
+            t: marked for t, marked in baseline.items() if marked and marked.gone_artifacts and not tenants[t].gone
+        }
+        for tenant, seqnos in (await self._gone_artifacts(debt, asked)).items():
+            keys = {key for key, seqno in seqnos.items() if seqno <= asked[tenant].gone_through}
+            gone = b"".join(filter(keys.__contains__, unpack(asked[tenant].gone_artifacts)))
+            kept[tenant] = replace(asked[tenant], gone_artifacts=gone)
         return kept
 
     def _may_hold(self, shard: int) -> bool:
@@ -204,16 +206,15 @@ class ArchiveCustodian:
         """The signers are noted before the log is read, so that it has all that their purges took."""
         signed = {tenant: self._other_shards(debt, tenant) for tenant in debt.erasures}
         reached = await self._reached(debt) if self._may_hold(debt.shard) else {}
+        living = dict.fromkeys(tenant for tenant in debt.erasures if not self._state.tenants[tenant].gone)
+        artifacts = await self._gone_artifacts(debt, living) if self._may_hold(debt.shard) else {}
 
-        async def of(tenant: bytes) -> tuple[bytes, calls.Targets | None]:
-            if self._state.tenants[tenant].gone:
-                return tenant, None
-            gone = await self._gone_artifacts(debt, tenant) if self._may_hold(debt.shard) else {}
-            keys = b"".join(reached.get(tenant, ()))
+        def of(tenant: bytes) -> calls.Targets:
+            gone, keys = artifacts.get(tenant, {}), b"".join(reached.get(tenant, ()))
             through = max(gone.values(), default=0)
-            return tenant, calls.Targets(debt.tombstones(tenant), b"".join(gone), keys, signed[tenant], through)
+            return calls.Targets(debt.tombstones(tenant), b"".join(gone), keys, signed[tenant], through)
 
-        return dict(await for_each(debt.erasures, of))
+        return {tenant: of(tenant) if tenant in living else None for tenant in debt.erasures}
 
     async def _reached(self, debt: Debt) -> dict[bytes, list[bytes]]:
         """By tenant, packed keys that were logged as reached since its first erasure in the debt.
@@ -232,15 +233,20 @@ class ArchiveCustodian:
         await self._await_bundle(max(positions, default=0))  # or a restore would lack both the row and its erasure
         return keys
 
-    async def _gone_artifacts(self, debt: Debt, tenant: bytes) -> dict[bytes, int]:
-        """With their seqnos."""
+    async def _gone_artifacts(self, debt: Debt, tenants: Iterable[bytes]) -> dict[bytes, dict[bytes, int]]:
+        """By tenant, with their seqnos."""
+        if not (buckets := dict.fromkeys(tenants, 0)):
+            return {}
         replica = self._env.store_of(self._signed_replica(debt.shard, debt.position), debt.shard)
-        pages, bucket = list[calls.GoneArtifacts](), 0
-        while not pages or bucket:
-            call = calls.ListGoneArtifacts(debt.shard, self._state.position, tenant, bucket)
-            page = await self._env.net.call(replica, call, ASK_S)
-            pages, bucket = [*pages, page], page.next_bucket
-        return {key: seqno for page in pages for key, seqno in zip(unpack(page.keys), page.seqnos, strict=True)}
+        gone = {tenant: dict[bytes, int]() for tenant in buckets}
+        while some := dict(islice(buckets.items(), TENANTS_A_CALL)):
+            call = calls.ListGoneArtifacts(debt.shard, self._state.position, some)
+            for tenant, page in (await self._env.net.call(replica, call, ASK_S)).items():
+                gone[tenant].update(zip(unpack(page.keys), page.seqnos, strict=True))
+                buckets[tenant] = page.next_bucket
+                if not page.next_bucket:
+                    del buckets[tenant]
+        return gone
 
     def _signed_replica(self, shard: int, through: int) -> str:
         if not (node := self._one_that_signed(shard, through)):

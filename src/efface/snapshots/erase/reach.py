@@ -6,14 +6,14 @@ and the verifier each ask for themselves.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused, Unavailable
 from efface.base.items import Head, Kind, has_words
 from efface.base.tasks import paced
 from efface.bundle.copies import Damaged
@@ -22,7 +22,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.refills import is_lost
 from efface.cluster.control.upgrade import erased_before_upgrade
 from efface.engine.old_meta import has_old_meta
-from efface.shard.routing import across_moves
+from efface.shard.routing import MOVED, across_moves
 from efface.snapshots import calls
 from efface.snapshots.dispatch import Waiting
 from efface.snapshots.format import content
@@ -55,26 +55,44 @@ class Reach:
         self._follower, self._env, self._state = follower, follower.env, follower.state
         self.logged = local_log.Tombstones(self._env.open_database(local_log.DATABASE))
 
-    async def of(self, site: Site, brief: calls.Brief, tenant: bytes, targets: calls.Targets) -> Erased:
+    async def of_all(
+        self, site: Site, brief: calls.Brief, targets: Mapping[bytes, calls.Targets]
+    ) -> Callable[[bytes], Awaitable[Erased]]:
+        """Gives each tenant's, once. The replica is asked in one go for those whose records have never moved."""
+        tenants, position = self._state.tenants, self._state.position
+        unmoved = {tenant: its.tombstones for tenant, its in targets.items() if not tenants[tenant].flipped_at}
+        known = {tenant: _Causes(list) for tenant in unmoved}
+        try:
+            await self._ask(brief.replica, brief.ticket.shard, position, unmoved, known)
+        except Refused as refusal:
+            if refusal.code != MOVED:
+                raise
+            known = {}
+        return lambda tenant: self._of(site, brief, tenant, targets[tenant], known.pop(tenant, None))
+
+    async def _of(
+        self, site: Site, brief: calls.Brief, tenant: bytes, targets: calls.Targets, causes: _Causes | None
+    ) -> Erased:
         known, own = self._state.tenants[tenant], brief.ticket.shard
         slots = await _slots_of_records(await Section.read(site, brief.ticket), tenant) if known.flipped_at else None
         lost = self._lost_shards(known.shards) if known.flipped_at else set()
 
         async def ask_owners() -> _Causes:
             """A record that has moved since it was saved may have gained the subject on its new shard."""
-            position, causes = self._state.position, _Causes(list)
+            position, asked, causes = self._state.position, {tenant: targets.tombstones}, {tenant: _Causes(list)}
             owners = known.shards if slots is None else map(known.shard_of, slots)
             for shard in sorted(set(owners) - {own} - lost) if known.flipped_at else ():
                 if shard not in targets.signed:
                     raise Waiting(f"shard {shard} has yet to sign")
                 try:
-                    await self._ask(targets.signed[shard], shard, position, tenant, targets.tombstones, causes)
+                    await self._ask(targets.signed[shard], shard, position, asked, causes)
                 except Unavailable as failure:
                     raise Waiting(f"shard {shard} has not said which records were erased") from failure
-            await self._ask(brief.replica, own, position, tenant, targets.tombstones, causes)
-            return causes
+            await self._ask(brief.replica, own, position, asked, causes)
+            return causes[tenant]
 
-        causes = await across_moves(self._follower, known, ask_owners)
+        if causes is None or known.flipped_at:
+            causes = await across_moves(self._follower, known, ask_owners)
         if known.gone:
             raise Unavailable("the tenant has been erased meanwhile, so its replicas know no records")
         if lost_at := self._state.position if lost else self._state.losses.latest_at:
@@ -94,17 +112,29 @@ class Reach:
         return {shard for shard in shards if is_lost(state, shard, gone) and shard not in state.upgrade.unlogged_shards}
 
     async def _ask(
-        self, node: str, shard: int, position: int, tenant: bytes, tombstones: bytes, causes: _Causes
+        self, node: str, shard: int, position: int, tombstones: dict[bytes, bytes], causes: dict[bytes, _Causes]
     ) -> None:
-        at = bucket = 0
-        while some := tombstones[at : at + TOMBSTONES_A_CALL * DIGEST_BYTES]:
-            call = calls.ListErased(shard, position, tenant, some, bucket)
-            page = await self._env.net.call(self._env.store_of(node, shard), call, ASK_S)
-            if sum(map(len, page.records.values())) < RECORDS_A_STEP * DIGEST_BYTES:
-                _note(page.records, causes)
+        """Both are by tenant."""
+        cursors = {tenant: (0, 0) for tenant, its in tombstones.items() if its}  # a place in those, and a bucket
+        while cursors:
+            asked, room = dict[bytes, tuple[bytes, int]](), TOMBSTONES_A_CALL * DIGEST_BYTES
+            for tenant, (at, bucket) in cursors.items():
+                asked[tenant] = (some := tombstones[tenant][at : at + room]), bucket
+                if not (room := room - len(some)):
+                    break
+            call = calls.ListErased(shard, position, asked)
+            pages = await self._env.net.call(self._env.store_of(node, shard), call, ASK_S)
+            if (
+                sum(len(keys) for page in pages.values() for keys in page.records.values())
+                < RECORDS_A_STEP * DIGEST_BYTES
+            ):
+                _note(pages, causes)
             else:
-                await self._env.disk.run(partial(_note, page.records, causes))
-            at, bucket = at + page.finished * DIGEST_BYTES, page.next_bucket
+                await self._env.disk.run(partial(_note, pages, causes))
+            for tenant, page in pages.items():
+                cursors[tenant] = (at := cursors[tenant][0] + page.finished * DIGEST_BYTES), page.next_bucket
+                if at == len(tombstones[tenant]):
+                    del cursors[tenant]
 
 
 async def rows_with_old_meta(site: Site, file: ContentFile, index: Index) -> list[int]:
@@ -118,10 +148,11 @@ async def rows_with_old_meta(site: Site, file: ContentFile, index: Index) -> lis
     return [row for rows in own_rows.items() if keys[rows[0]] not in sound for row in set(rows)]
 
 
-def _note(records: dict[bytes, bytes], causes: _Causes) -> None:
-    for tombstone, keys in records.items():
-        for key in content.digests(keys):
-            causes[key].append(tombstone)
+def _note(pages: dict[bytes, calls.ErasedPage], causes: dict[bytes, _Causes]) -> None:
+    for tenant, page in pages.items():
+        for tombstone, keys in page.records.items():
+            for key in content.digests(keys):
+                causes[tenant][key].append(tombstone)
 
 
 async def _slots_of_records(section: Section, tenant: bytes) -> set[bytes] | None:
