@@ -100,7 +100,7 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
     summary = s.Artifact("a", "summary", [s.Parent(record.id) for record in records], "other")
     await world.ask("write_artifacts", LARGE, s.WriteArtifacts([summary]))
 
-    read = SegmentStore.get_body
+    read = SegmentStore.get_bodies
     erased = world.digests.of(world.digests.tenant(LARGE), "subject", "u0")
     slices = []
     prepare = Leasing._plan
@@ -115,7 +115,7 @@ async def test_large_inputs_are_read_in_steps_and_one_that_is_erased_meanwhile_i
 
     with (
         patch.object(Leasing, "_plan", prepare_noting_the_slice),
-        patch.object(SegmentStore, "get_body", read_then_erase),
+        patch.object(SegmentStore, "get_bodies", read_then_erase),
     ):
         [job] = (await world.ask("lease_jobs", request=s.Lease(["other"]))).jobs
     given = [(each.text, each.vector) for each in job.inputs]

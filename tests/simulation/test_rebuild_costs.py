@@ -5,9 +5,14 @@ from unittest.mock import patch
 
 from efface.api import schemas as s
 from efface.engine import opened
+from efface.engine.door import Door
+from efface.engine.index.writer import SliceIndex
+from efface.engine.namesakes import Namesakes
 from efface.engine.opened import Opened
 from efface.engine.slice import Slice
+from efface.engine.storage.segment_store import SegmentStore
 from efface.shard.replication.primary import Primary
+from tests.fakes.disk import MemoryDisk
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 
@@ -38,6 +43,10 @@ async def cache_after_a_lease(shop):
     return keep.call_args.args[0]
 
 
+def count_read(get):
+    return sum(len(call.args[1]) for call in get.call_args_list)
+
+
 def texts_in(cache):
     return {one.text for one in cache.find(list(cache))}
 
@@ -46,12 +55,43 @@ def texts_in(cache):
 async def test_builds_open_each_parent_once_and_share_their_puts(shop):
     await shop.spread(2)
     await post_builds(shop, 32)
-    with spy(Slice, "stored_body") as get:
+    with spy(Slice, "stored_bodies") as get:
         jobs = (await lease(shop)).jobs
-    assert (len(jobs), get.call_count) == (32, len(NAMES))
+    assert (len(jobs), count_read(get)) == (32, len(NAMES))
     with spy(Primary, "put") as put:
         assert set(await shop.complete(*jobs)) == {"stored"}
     assert put.call_count <= 2
+
+
+@simulated()
+async def test_a_result_is_prepared_once_and_backups_only_pass_it_through_the_door(shop):
+    await post_builds(shop, 32)
+    jobs = (await lease(shop)).jobs
+    with spy(SliceIndex, "frames_of") as parsed, spy(Namesakes, "noted") as named, spy(Door, "screen") as screened:
+        assert set(await shop.complete(*jobs)) == {"stored"}
+    assert count_read(parsed) == named.call_count == len(jobs)
+    assert sum(len(call.args[2]) for call in screened.call_args_list) == 3 * len(jobs)
+    assert screened.call_count <= 3 * 2
+
+
+@simulated(nodes=1)
+async def test_parents_that_are_not_in_memory_are_fetched_by_a_thread_before_they_are_read(shop):
+    await post_builds(shop, 2)
+    with spy(SegmentStore, "warm") as warm:
+        await shop.ask("lease_jobs", s.Lease(["own"], 1))
+        assert not warm.call_count
+        await shop.store(record("r1", "edited"))
+        with patch.object(MemoryDisk, "read_cached", return_value=b""):
+            await lease(shop)
+    assert count_read(warm) == 1
+
+
+@simulated(nodes=1)
+async def test_a_tenant_with_no_more_builds_leaves_its_memory_to_the_next(shop):
+    cache = await cache_after_a_lease(shop)
+    with patch.object(opened, "UNAWAITED_BYTES", 0):
+        await cache_after_a_lease(shop.other("other"))
+    assert not texts_in(cache)
 
 
 @simulated(nodes=1)
@@ -101,7 +141,7 @@ async def test_opened_parents_keep_to_their_budget(shop):
     names = [f"r{n}" for n in range(600)]
     await shop.store(*(record(name, f"text of {name}") for name in names))
     await shop.store(*(build(f"s{at}", names[at : at + 50]) for at in range(0, 600, 50)))
-    with patch.object(opened, "BUDGET_BYTES", 80_000), spy(Opened, "keep") as keep:
+    with patch.object(opened, "BUDGET_BYTES", 80_000 // opened.SPARE_BUDGETS), spy(Opened, "keep") as keep:
         jobs = (await lease(shop)).jobs
     assert [one.text for job in jobs for one in job.inputs] == [f"text of {name}" for name in names]
     assert 50 <= len(texts_in(keep.call_args.args[0])) <= 200
@@ -110,10 +150,10 @@ async def test_opened_parents_keep_to_their_budget(shop):
 @simulated(nodes=1)
 async def test_parents_stay_opened_while_a_tenants_builds_wait_for_their_turn(shop):
     await post_builds(shop, 8)
-    with spy(Slice, "stored_body") as get, spy(Opened, "keep") as keep:
+    with spy(Slice, "stored_bodies") as get, spy(Opened, "keep") as keep:
         for _ in range(2):
             await shop.complete(*(await shop.ask("lease_jobs", s.Lease(["own"], 3))).jobs)
             await asyncio.sleep(4 * opened.IDLE_S)
-    assert get.call_count <= len(NAMES)
+    assert count_read(get) <= len(NAMES)
     await asyncio.sleep(opened.AWAITED_S)
     assert not texts_in(keep.call_args.args[0])

@@ -56,7 +56,7 @@ async def test_every_shape_of_item_comes_back(disk: Disk, cipher: Cipher) -> Non
     assert segment_store.nbytes == len(contents(disk))
     for item, locators in zip(items, all_locators, strict=True):
         body = item.body or Body("", "", [], b"")
-        assert segment_store.get_body(item.head.key) == item.body
+        assert segment_store.get_bodies(item.head.key) == [item.body]
         assert segment_store.get_id(item.head.key) == body.id
         assert [reader.read(FOLDER, locator) for locator in locators] == [
             StoredChunk(body.id, body.label, item.head.version, index, chunk.text, chunk.vector)
@@ -246,7 +246,7 @@ async def test_a_bad_frame_is_not_served_and_hides_no_other(disk: Disk, cipher: 
     locators = segment_store.put([record(1), record(2, seqno=2), record(3)])
     await segment_store.sync()
     disk.write(segment_paths(disk)[0], (locators[1][0] >> 4) % layout.MAX_FILE_BYTES + 30, b"rot!")
-    for get in (segment_store.get, segment_store.get_body, segment_store.get_id):
+    for get in (segment_store.get, segment_store.get_bodies, segment_store.get_id):
         with pytest.raises(Corrupt):
             get(digest(2))
     assert ChunkReader(disk, cipher).read(FOLDER, locators[1][0]) is None
