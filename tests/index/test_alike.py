@@ -9,7 +9,7 @@ from efface.engine.index import part as parts
 from efface.engine.index.part import Part
 from efface.engine.query import TooLong
 from tests.index import shapes
-from tests.index.harness import TENANT, artifact, clustered, digest, numbered, query, unit
+from tests.index.harness import TENANT, artifact, clustered, digest, numbered, query, record, unit
 
 IN_MEMORY_AND_NOT = pytest.mark.parametrize("memory_mb", [1024, 1], ids=["in memory", "on disk"])
 
@@ -91,6 +91,38 @@ async def test_neither_rebuilt_summaries_nor_their_purges_train_or_calibrate(nod
         await node.load(summaries)
         node.hide(*range(30 * turn, 30 * turn + 30))
         await node.index.purge()
+
+
+async def test_a_few_hot_records_neither_train_nor_calibrate_and_are_found(node, rng, monkeypatch):
+    await node.load(numbered(vectors := clustered(rng, 2000, 384)), batch=2000)
+    monkeypatch.setattr(parts, "train", None)
+    monkeypatch.setattr(parts, "calibrate", None)
+    for number, vector in zip(rng.integers(20, size=5000).tolist(), clustered(rng, 5000, 384), strict=True):
+        vectors[number] = vector
+        await node.load(numbered(vectors[number : number + 1], number))
+    assert node.recall(vectors, clustered(rng, 100, 384)) >= 0.95
+    assert [node.ids(vector, k=1) for vector in vectors[:20]] == [[str(number)] for number in range(20)]
+
+
+async def test_a_part_that_is_rewritten_one_record_at_a_time_follows_its_new_topics(node, rng):
+    await node.load(numbered(vectors := clustered(rng, 2000, 384)), batch=2000)
+    [part], centres = node.index._parts, rng.standard_normal((64, 384))
+    first = part.training
+    for number in [*range(2000)] * 2:
+        vectors[number] = unit(rng.choice(centres) + rng.standard_normal(384))
+        await node.load(numbered(vectors[number : number + 1], number))
+    assert part.training != first
+    assert node.recall(vectors, unit(rng.choice(centres, 100) + rng.standard_normal((100, 384)))) >= 0.95
+
+
+@IN_MEMORY_AND_NOT
+async def test_single_records_with_gaps_among_their_vectors_are_coded_across_the_axis(make_node, rng, memory_mb):
+    node, vectors = make_node(memory_mb=memory_mb), cone(rng, 3060)
+    await node.load(numbered(vectors[:3000]))
+    assert node.index._parts[0].code.axis
+    for at in range(3000, 3060, 2):
+        node.add([record(str(at), ("", None), ("", vectors[at]), ("", None), ("", vectors[at + 1]))])
+    assert [node.ids(vectors[at], k=1) for at in range(3000, 3060)] == [[str(at & -2)] for at in range(3000, 3060)]
 
 
 def test_a_brief_search_gives_up_a_long_scan_early(node, rng, monkeypatch):

@@ -133,7 +133,7 @@ def test_the_kernel_passes_under_the_sanitizers(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(redirect)
     settings = {"PYTHONPATH": str(tmp_path), "LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0"}
     chosen = "stopped_and_killed or any_dimension or any_script or several or group_is or equal or budget or as_one"
-    chosen += " or all_words or scrambled"
+    chosen += " or all_words or scrambled or with_gaps"
     command = [sys.executable, "-m", "pytest", "-qs", "-p", "no:cacheprovider", "tests/index", "-k", chosen]
     run = subprocess.run(command, cwd=ROOT, env=os.environ | settings, capture_output=True)
     assert run.returncode == 0, (run.stdout + run.stderr).decode()

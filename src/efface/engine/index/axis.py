@@ -13,7 +13,7 @@ import numpy as np
 
 from efface.engine.index.arena import LINE
 from efface.engine.index.heap import Blocks
-from efface.engine.index.kernel import SIGNS, Array, ffi, lib, u32, u64
+from efface.engine.index.kernel import SIGNS, Array, Pointer, ffi, lib, u32, u64
 from efface.engine.index.lanes import Code, Loose, lanes_at, masks_of, padded, rows_in
 from efface.engine.index.lists import Centroids, Layout, Lists
 from efface.engine.index.payloads import LOCATOR_BYTES, ON_DISK
@@ -63,24 +63,30 @@ class Recoder:
         axis = total / np.float32(max(squares, 1e-12) ** 0.5)
         return code._replace(axis=self._blocks.store(axis.tobytes())), list(map(self.anchor, numbers.tolist()))
 
-    def _turned(self, numbers: Array, dim: int, vectors: list[bytes] | None = None) -> Array:
+    def _turned(self, numbers: Array, dim: int) -> Array:
         rows, turned = self._rows.table.take(numbers), np.empty((len(numbers), padded(dim)), np.float32)
-        if vectors is None:
-            on_disk, vectors = rows["place"] >= ON_DISK, []
-            locators = (rows["place"][on_disk] - ON_DISK).tolist()
-            for number, vector in zip(numbers[on_disk], self._read(locators), strict=True) if locators else ():
-                if vector is None and self._rows.live[number]:
-                    raise Corrupt("a block fails its checksum")
-                vectors.append(vector if vector and len(vector) == 4 * dim else bytes(4 * dim))
+        on_disk, vectors = rows["place"] >= ON_DISK, []
+        locators = (rows["place"][on_disk] - ON_DISK).tolist()
+        for number, vector in zip(numbers[on_disk], self._read(locators), strict=True) if locators else ():
+            if vector is None and self._rows.live[number]:
+                raise Corrupt("a block fails its checksum")
+            vectors.append(vector if vector and len(vector) == 4 * dim else bytes(4 * dim))
         given = ffi.from_buffer(_ROWS, rows), len(rows), b"".join(vectors), dim, SIGNS
         lib.turn_rows(self._blocks.arena.base, *given, ffi.from_buffer(_FLOATS, turned))
         return turned
 
-    def encode(self, code: Code, tags: Array, numbers: Array, vectors: list[bytes] | None = None) -> None:
-        """Into the lanes whose tags lie there. `vectors` may have those of all the rows, or none if none is on disk."""
+    def encode_new(self, code: Code, loose: Loose, numbers: Pointer, vectors: list[bytes]) -> None:
+        """Into the next lanes. `vectors` has those of all the rows that have one, or none if no row is on disk."""
+        if vectors and set(map(len, vectors)) != {4 * code.dim}:  # The kernel trusts this.
+            raise ValueError("every vector of a slice must have the same size")
+        rows, lanes = (self._rows.pointer, numbers, len(numbers)), (u64(loose.lanes), loose.count)
+        lib.encode_new_across(self._blocks.arena.base, *rows, b"".join(vectors), SIGNS, *lanes, *code)
+
+    def encode(self, code: Code, tags: Array, numbers: Array) -> None:
+        """Into the lanes whose tags lie there."""
         for first in range(0, len(numbers), _ROWS_A_CALL):
             some = slice(first, first + _ROWS_A_CALL)
-            turned = self._turned(numbers[some], code.dim, vectors and vectors[some])
+            turned = self._turned(numbers[some], code.dim)
             lanes = u64(tags[some]), u32(numbers[some]), len(turned)
             lib.encode_across(self._blocks.arena.base, *lanes, ffi.from_buffer(_FLOATS, turned), *code)
 

@@ -182,6 +182,21 @@ void encode_across(char *arena, const Offset *tags, const uint32_t *numbers, uin
     }
 }
 
+/* Both of those, for the rows that have a vector. Their codes go to `blocks`, from `lane` on. */
+void encode_new_across(char *arena, const Row *rows, const uint32_t *numbers, uint32_t count, const char *vectors,
+                       const float *signs, const Lanes *blocks, uint32_t lane, uint32_t dim, uint32_t bits, Offset axis) {
+    float turned[MAX_DIM] __attribute__((aligned(LINE)));
+    FOR(i, count) {
+        const Row *row = rows + numbers[i];
+        if (!(row->chunk & HAS_VECTOR)) continue;
+        Offset tag = (blocks[lane / LANES] >> 16) + 4 * (lane % LANES);
+        turn_rows(arena, row, 1, vectors, dim, signs, turned);
+        encode_across(arena, &tag, numbers + i, 1, turned, dim, bits, axis);
+        if (row->place >= ON_DISK) vectors += 4 * dim;
+        lane++;
+    }
+}
+
 void make_probe(const float *restrict turned, uint32_t dim, const float *axis, Probe *probe) {
     float across[MAX_DIM];
     if (axis) {
