@@ -11,6 +11,8 @@ from efface.engine.namesakes import Namesakes
 from efface.engine.opened import Opened
 from efface.engine.slice import Slice
 from efface.engine.storage.segment_store import SegmentStore
+from efface.shard.jobs import inputs, service
+from efface.shard.jobs.calls import ReadInputs
 from efface.shard.replication.primary import Primary
 from tests.fakes.disk import MemoryDisk
 from tests.simulation.plain import record
@@ -61,6 +63,36 @@ async def test_builds_open_each_parent_once_and_share_their_puts(shop):
     with spy(Primary, "put") as put:
         assert set(await shop.complete(*jobs)) == {"stored"}
     assert put.call_count <= 2
+
+
+@simulated(shards=2)
+async def test_an_outside_worker_s_builds_share_their_calls_to_the_parents_shards(shop):
+    await shop.spread(2)
+    await post_builds(shop, 32)
+    calls = []
+    shop.world.wires.taps.append(lambda _, __, call: calls.append(call) if isinstance(call, ReadInputs) else None)
+    jobs = (await lease(shop)).jobs
+    assert len(calls) == 2
+    assert sorted(len(job.inputs) for job in jobs) == sorted(len(NAMES[n % 4 :]) for n in range(32))
+
+
+@simulated(nodes=1)
+async def test_builds_that_pass_a_limit_only_together_get_their_whole_inputs(shop):
+    await shop.store(*(record(f"r{n}", f"{n:<100}.") for n in range(8)))
+    await shop.store(*(build(f"s{n}", [f"r{n}"]) for n in range(8)))
+    with patch.object(inputs, "JOB_INPUT_BYTES", 250):
+        jobs = (await lease(shop)).jobs
+    assert sorted((one.text, job.truncated) for job in jobs for one in job.inputs) == [
+        (f"{n:<100}.", False) for n in range(8)
+    ]
+
+
+@simulated(nodes=1)
+async def test_builds_for_which_a_reply_has_no_room_go_to_the_next_at_once(shop):
+    await shop.store(record("short", "text"), record("long", "text " * 2000))
+    await shop.store(build("first", ["short"]), *(build(f"s{n}", ["long"]) for n in range(6)))
+    with patch.object(service, "LEASE_BYTES", 15_000):
+        assert [len((await lease(shop)).jobs) for _ in range(3)] == [3, 2, 2]
 
 
 @simulated()

@@ -5,6 +5,7 @@ from contextlib import aclosing
 from typing import NoReturn
 
 from efface.base.items import EMBED, Chunk
+from efface.base.pace import Priority
 from efface.base.tasks import attempt, together
 from efface.cluster.control import commands as c
 from efface.shard.jobs import recipes
@@ -50,7 +51,7 @@ async def _work(jobs: Jobs, recipe: str) -> NoReturn:
             await asyncio.sleep(SWITCHED_OFF_S)
         else:
             batch = _work_batch(jobs, recipe)
-            if not await attempt(batch if recipe == EMBED else env.pace.run(batch)):
+            if not await attempt(batch if recipe == EMBED else env.pace.run(batch, Priority.REBUILD)):
                 await jobs.queue.stirred.wait(IDLE_S)
 
 
