@@ -64,7 +64,8 @@ def finish(steps: Steps[T], chunks: Chunks, may_wait: bool) -> T:
     """On this thread. Raises `TooLong` if it must wait for the disk, and may not."""
     try:
         while True:
-            chunks.fetch(asked := next(steps), may_wait)
+            asked = next(steps)
+            chunks.fetch(asked, may_wait)
             if not all(reads.is_done for reads in asked):
                 raise TooLong
     except StopIteration as end:

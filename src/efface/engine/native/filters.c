@@ -98,8 +98,8 @@ INLINE void mark_rows(uint64_t *marks, const uint32_t *own, uint64_t bits, size_
 }
 
 /* Gives the view a bit for each row that says whether it passes, unless at most `room` do: `few` then lists those. */
-static void filter_rows(Reader *reader, View *view, uint32_t *few, size_t room) {
-    uint64_t *marks = reader->marks, *passing = reader->work->passing;
+static void filter_rows(Reader *reader, View *view, uint32_t *few, size_t room, uint64_t *marks) {
+    uint64_t *passing = reader->work->passing;
     size_t count = 0, listed = 0, rows = view->source.rows;
     for (size_t r = 0; r < view->source.run_count && reader->budget > 0; r++) {
         Run run = run_at(reader, view->source.runs + r * sizeof run);
@@ -120,14 +120,14 @@ static void filter_rows(Reader *reader, View *view, uint32_t *few, size_t room) 
 }
 
 /* Rows are listed if scoring them all in full is cheaper than a scan. */
-void filter_for_scan(Reader *reader, View *view, uint32_t least_rows) {
+void filter_for_scan(Reader *reader, View *view, uint32_t least_rows, uint64_t *marks) {
     float share = (float)view->part.capacity / SCANS_A_RESCORING, scanned = MAX(view->part.rule.usual_rows, least_rows);
     size_t room = view->part.on_disk ? 0 : MIN(MIN(MAX_FEW, share), sqrtf(scanned * share));
-    filter_rows(reader, view, reader->work->few, room);
+    filter_rows(reader, view, reader->work->few, room, marks);
 }
 
 /* For the writer: lists the live rows that meet a filter, and returns how many. There must be room for all. */
 uint32_t passing_rows(Reader *reader, const Source *source, const char *filter, uint32_t bytes, uint32_t *rows) {
     View view = {.source = *source, .kinds = 0xFF, .only_live = true, .filter = filter, .filter_bytes = bytes};
-    return filter_rows(reader, &view, rows, UINT32_MAX), view.source.count;
+    return filter_rows(reader, &view, rows, UINT32_MAX, reader->marks), view.source.count;
 }
