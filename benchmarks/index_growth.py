@@ -37,7 +37,10 @@ class Reads:
     def chunks_in(self, reads: Any) -> list[Any]:
         return [None] * len(reads.locators)
 
-    metas_in = chunks_in
+    metas_in = vectors_in = chunks_in
+
+    def chunk_at(self, reads: Any, place: int) -> Any:
+        raise LookupError
 
     def unwiped_buffers(self) -> int:
         return 0

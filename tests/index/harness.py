@@ -79,6 +79,12 @@ class Shelves:
         self.reads += len(reads.locators)
         return [self.chunks[locator] for locator in reads.locators]
 
+    def vectors_in(self, reads: Reads) -> list[bytes | None]:
+        return [chunk and (chunk.vector or b"") for chunk in self.chunks_in(reads)]
+
+    def chunk_at(self, reads: Reads, place: int) -> StoredChunk:
+        return self.chunks[reads.locators[place]]
+
     def metas_in(self, reads: Reads) -> list[bytes | None]:
         return list(map(self.by_origin.get, reads.locators))
 

@@ -51,9 +51,9 @@ async def test_no_step_of_a_search_reads_thousands_of_rows_from_disk_and_none_is
     for n in range(100):
         await shop.store(s.Record(f"r{n}", ["ada"], [s.Chunk("t", [1.0] * 64)] * 450))
     await asyncio.sleep(1)
-    threads, reads, read = Threads(monkeypatch), Counter(), ChunkReader.chunks_in
+    threads, reads, read = Threads(monkeypatch), Counter(), ChunkReader._opened
     monkeypatch.setattr(
-        ChunkReader, "chunks_in", lambda *given: reads.update({threads.where: len(given[1].locators)}) or read(*given)
+        ChunkReader, "_opened", lambda *given: reads.update({threads.where: len(given[1].locators)}) or read(*given)
     )
     reply = await shop.ask("search", s.Search([1.0] * 64, k=10))
     assert (len(reply.hits), reply.partial) == (10, True)

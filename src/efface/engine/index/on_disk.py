@@ -5,27 +5,29 @@ searches can share a call to the disk, and any can wait for it without holding a
 """
 
 import struct
-from collections.abc import Generator, Iterable
-from itertools import chain, groupby
+from bisect import bisect_left
+from collections.abc import Generator, Iterable, Sequence
+from itertools import chain
 from operator import attrgetter
-from typing import NamedTuple, Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar, cast
 
 from msgspec import Struct
 
 from efface.engine.index.hits import encode_hit, make_hit, with_meta
-from efface.engine.index.kernel import SIGNS, ffi, lib
+from efface.engine.index.kernel import SIGNS, Pointer, ffi, lib
 from efface.engine.index.payloads import ON_DISK
-from efface.engine.query import TIE, Query, TooLong
+from efface.engine.query import Query, TooLong
 from efface.engine.storage.reader import Reads, StoredChunk
 
 T = TypeVar("T")
 Steps = Generator[list[Reads], None, T]
 
 FOUND = struct.Struct("q4Q")  # as in native/api.h
+_WORDS, _ROW, _PLACE, _PLACES = 5, 1, 2, (1 << 48) - 1  # of one, and where two of its fields are
 _ROUND_READS = 400  # about two milliseconds
 _BRIEF_READS = 600
 _NO_RANK = -(1 << 63)
-_SCORES, _FOUNDS = ffi.typeof("int32_t[]"), ffi.typeof("Found[]")
+_FOUNDS = ffi.typeof("Found[]")
 _order, _source = attrgetter("rank", "id"), attrgetter("source")
 
 
@@ -35,6 +37,10 @@ class Chunks(Protocol):
     def fetch(self, asked: Iterable[Reads], may_wait: bool) -> None: ...
 
     def chunks_in(self, reads: Reads) -> list[StoredChunk | None]: ...
+
+    def vectors_in(self, reads: Reads) -> list[bytes | None]: ...
+
+    def chunk_at(self, reads: Reads, place: int) -> StoredChunk: ...
 
     def metas_in(self, reads: Reads) -> list[bytes | None]: ...
 
@@ -84,71 +90,75 @@ class DiskRows:
     def nearest(self, best: list[Row], estimates: Estimates, query: Query) -> Steps[list[Row]]:
         """Adds to the rows that were scored in memory. It reads in rounds, until no estimate can reach the answer."""
         found, wanted, error = estimates
-        listed, first, most = ffi.from_buffer(_FOUNDS, found), 0, 2 * wanted
+        listed, words, first, most = ffi.from_buffer(_FOUNDS, found), memoryview(found).cast("Q"), 0, 2 * wanted
+        may_repeat = query.collapse or len(self._folders) > 1  # two slices hold a record while it moves between them
         while first < len(listed):
             last = best[-1].rank if len(best) == wanted else _NO_RANK
             if not (count := lib.take_best(listed + first, len(listed) - first, most, last, error)):
                 return best
-            some = FOUND.iter_unpack(found[first * FOUND.size : (first := first + count) * FOUND.size])
-            rows = [Row(rank, id_, id_, at >> 48, place - ON_DISK, origin) for rank, at, place, origin, id_ in some]
-            yield (asked := self._ask(rows, False))
-            best = sorted(best + self._scored(self._given_chunks(rows, asked), query), key=_order, reverse=True)
-            if query.collapse or len(self._folders) > 1:  # two slices hold a record while it moves between them
+            columns = words[_WORDS * first : _WORDS * (first + count)]
+            yield (asked := self._ask(columns[_PLACE::_WORDS].tolist(), columns[_ROW::_WORDS], 48))
+            contenders = count if query.collapse else wanted * min(len(self._folders), 2)
+            best += self._scored(listed + first, asked, query, contenders, last)
+            best.sort(key=_order, reverse=True)
+            if may_repeat:
                 best = sorted({row.identity: row for row in reversed(best)}.values(), key=_order, reverse=True)
             del best[wanted:]
+            first += count
             most = min(2 * first, max(wanted, _ROUND_READS))
         self.is_cut = len(listed) == lib.MAX_ON_DISK
         return best
 
     def complete(self, rows: list[Row]) -> Steps[None]:
         """Gives each its whole hit, or an empty one if that cannot be read."""
-        unread = [row for row in rows if not (row.hit or row.chunk)]
-        described = [row for row in rows if row.origin >= ON_DISK]
-        chunks, metas = self._ask(unread, False), self._ask(described, True)
-        if chunks or metas:
+        unread = sorted([row for row in rows if not (row.hit or row.chunk)], key=_source)
+        described = sorted([row for row in rows if row.origin >= ON_DISK], key=_source)
+        if unread or described:
+            chunks = self._ask([row.locator for row in unread], [row.source for row in unread])
+            metas = self._ask([row.origin - ON_DISK for row in described], [row.source for row in described])
             yield chunks + metas
-            self._given_chunks(unread, chunks)
+            for row, chunk in zip(unread, chain.from_iterable(map(self._chunks.chunks_in, chunks)), strict=True):
+                row.chunk = chunk
+                self.missed |= chunk is None
         for row in rows:
             if (own := row.chunk) and not row.hit:
                 row.hit = encode_hit(make_hit(own.label, own.id, own.version, own.index, own.text, own.revision))
-        for row, meta in zip(described, chain.from_iterable(map(self._chunks.metas_in, metas)), strict=True):
+        found = chain.from_iterable(map(self._chunks.metas_in, metas)) if described else ()
+        for row, meta in zip(described, found, strict=True):
             self.missed |= meta is None
             row.hit = b"" if meta is None or not row.hit else with_meta(row.hit, meta)
 
-    def _ask(self, rows: list[Row], for_meta: bool) -> list[Reads]:
-        """It puts the rows in the order of the reads."""
-        if not rows:
-            return []
-        self._reads += len(rows)
+    def _ask(self, locators: list[int], sources: Sequence[int], shift: int = 0) -> list[Reads]:
+        """Each row's source is in the bits above `shift`, and they are in order."""
+        self._reads += len(locators)
         if self._is_brief and self._reads > _BRIEF_READS:
             raise TooLong
-        groups: Iterable[tuple[int, Iterable[Row]]] = [(0, rows)]
-        if len(self._folders) > 1:
-            rows.sort(key=_source)
-            groups = groupby(rows, _source)
-        return [
-            Reads(self._folders[source], [row.origin - ON_DISK if for_meta else row.locator for row in some], [])
-            for source, some in groups
-        ]
+        asked, start = [], 0
+        while start < len(locators):
+            source = sources[start] >> shift
+            end = bisect_left(sources, source + 1 << shift, start)
+            asked.append(Reads(self._folders[source], locators[start:end], []))
+            start = end
+        return asked
 
-    def _given_chunks(self, rows: list[Row], asked: list[Reads]) -> list[Row]:
-        for row, chunk in zip(rows, chain.from_iterable(map(self._chunks.chunks_in, asked)), strict=True):
-            row.chunk = chunk
-            if chunk is None:
-                self.missed = True
+    def _scored(self, found: Pointer, asked: list[Reads], query: Query, most: int, last: int) -> list[Row]:
+        """Of the rows that were read, those that may be among the `most` best and beat the `last` rank."""
+        size, vectors, starts = len(query.vector or b""), list[bytes | None](), {}
+        for reads in asked:
+            starts[found[len(vectors)].row >> 48] = reads, len(vectors)
+            vectors += self._chunks.vectors_in(reads)
+        count, lacking = len(vectors), set[int]()
+        if None in vectors or len({size, *map(len, cast(list[bytes], vectors))}) > 1:
+            self.missed |= None in vectors
+            lacking = {place for place, vector in enumerate(vectors) if len(vector or b"") != size}
+            vectors, most = [bytes(size) if at in lacking else vector for at, vector in enumerate(vectors)], count
+        joined = b"".join(cast(list[bytes], vectors))
+        kept = lib.score_found(found, count, joined, query.vector, size // 4, SIGNS, most, last)
+        rows, chunk_at = [], self._chunks.chunk_at
+        for rank, at, locator, origin, id_ in FOUND.iter_unpack(ffi.buffer(found, kept * FOUND.size)):
+            if (place := at & _PLACES) not in lacking:
+                reads, start = starts[at >> 48]
+                chunk = chunk_at(reads, place - start)
+                identity = (id_ + chunk.index) % (1 << 64) if query.collapse else id_
+                rows.append(Row(rank, id_, identity, at >> 48, locator, origin, b"", chunk))
         return rows
-
-    def _scored(self, rows: list[Row], query: Query) -> list[Row]:
-        """Those that have a vector like the query's."""
-        size, scored, vectors = len(query.vector or b""), [], []
-        for row in rows:
-            if (chunk := row.chunk) and (vector := chunk.vector) and len(vector) == size:
-                scored.append(row)
-                vectors.append(vector)
-                if query.collapse:
-                    row.identity = (row.id + chunk.index) % (1 << 64)
-        scores = ffi.new(_SCORES, len(scored))
-        lib.score_vectors(query.vector, b"".join(vectors), len(scored), size // 4, SIGNS, scores)
-        for row, score in zip(scored, scores, strict=True):
-            row.rank = score << 32 | row.rank & TIE
-        return scored

@@ -139,15 +139,6 @@ __attribute__((noinline)) int32_t fine_score(const char *fine, const float *turn
     return fabsf(sum * scale) < 1.5f * PRECISE ? sum * scale : 0;
 }
 
-void score_vectors(const char *query, const char *vectors, uint32_t count, uint32_t dim, const float *signs, int32_t *scores) {
-    float asked[MAX_DIM], turned[MAX_DIM], fine[MAX_DIM / 2 + 1];
-    rotate(query, dim, signs, asked);
-    FOR(i, count) {
-        rotate(vectors + 4 * i * dim, dim, signs, turned), encode_fine(turned, dim, (char *)fine);
-        scores[i] = fine_score((char *)fine, asked, dim);
-    }
-}
-
 /* Leaves the direction of what lies across the axis, and returns how much lies along it. */
 static float split(float *restrict turned, size_t width, const float *axis) {
     float along = 0;

@@ -6,9 +6,7 @@ it, and a segment store that is made again names its files from a new random sta
 
 import struct
 from bisect import bisect_left
-from collections import defaultdict
-from collections.abc import Callable, Iterable
-from functools import lru_cache
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -23,6 +21,7 @@ from efface.engine.storage.frames import (
     PLACE_BITS,
     PREFIX_BYTES,
     SEGMENT_SHIFT,
+    Block,
     decode_any_block,
     decode_block,
     meta_of,
@@ -33,6 +32,8 @@ from efface.engine.storage.spans import DiskSpans, FileSpans, SpanReader, Spans
 _FIRST_READ_BYTES = BLOCK_BYTES + 256
 _MOST_FIRST_READ_BYTES = 20 << 10
 _BAD = InvalidTag, IndexError, struct.error, msgspec.DecodeError
+_MOST_PATHS = 1024
+_NO_BLOCK = Block(None, "", 0, 0, [])
 _BRIEF_BLOCK_BYTES = 1 << 17
 # A slice that mostly misses the page cache is read past it, for less CPU. A few turns still try it, and fill it.
 _MOSTLY_MISSED, _TURNS_A_SAMPLE, _REMEMBERED_READS = 0.5, 16, 64
@@ -51,9 +52,17 @@ class StoredChunk(Struct, frozen=True, gc=False):
     revision: int | None = None
 
 
-@lru_cache(maxsize=1 << 14)
-def _path(folder: str, segment: int) -> str:
-    return f"{folder}/{segment_name(segment)}"
+class _Paths(dict[int, str]):
+    """Of one slice's segments."""
+
+    def __init__(self, folder: str) -> None:
+        self._folder = folder
+
+    def __missing__(self, segment: int) -> str:
+        if len(self) >= _MOST_PATHS:
+            self.clear()
+        path = self[segment] = f"{self._folder}/{segment_name(segment)}"
+        return path
 
 
 class Reads(Struct, gc=False):
@@ -63,6 +72,7 @@ class Reads(Struct, gc=False):
     locators: list[int]
     blocks: list[bytes]  # as far as they have been read, still sealed. Empty for one that cannot be
     is_direct: bool | None = None  # whether they go past the page cache, once that is decided
+    decoded: Sequence[Block] = ()  # by `vectors_in`
 
     @property
     def is_done(self) -> bool:
@@ -72,6 +82,7 @@ class Reads(Struct, gc=False):
 class _Habits(Struct, gc=False):
     """What the reads of one slice have shown."""
 
+    paths: _Paths
     size: int = _FIRST_READ_BYTES  # to read at first, before a block's length is known
     missed: float = 0.0  # the share of its recent reads that the page cache lacked
     turns: int = 0
@@ -90,7 +101,7 @@ class ChunkReader:
         disk = RealDisk(files) if isinstance(files, Path) else files
         self._spans: SpanReader = disk if isinstance(disk, FileSpans) else DiskSpans(disk)
         self._cipher_of = (lambda _: cipher) if isinstance(cipher, Cipher) else cipher
-        self._habits = defaultdict[str, _Habits](_Habits)
+        self._habits = dict[str, _Habits]()
         self.unwiped_buffers = self._spans.unwiped_buffers
 
     @classmethod
@@ -113,8 +124,10 @@ class ChunkReader:
         usual, direct = list[Reads](), list[Reads]()
         for reads in asked:
             if not reads.is_done:
+                if (habits := self._habits.get(reads.folder)) is None:
+                    habits = self._habits[reads.folder] = _Habits(_Paths(reads.folder))
                 if reads.is_direct is None:
-                    reads.is_direct = self._habits[reads.folder].goes_direct()
+                    reads.is_direct = habits.goes_direct()
                 (direct if reads.is_direct else usual).append(reads)
         if usual:
             spans, misses = self._spans_of(usual), [0] * len(usual)
@@ -127,7 +140,19 @@ class ChunkReader:
 
     def chunks_in(self, reads: Reads) -> list[StoredChunk | None]:
         """None for a chunk that is shredded, gone or corrupt."""
-        return list(map(_chunk_in, self._opened(reads), reads.locators))
+        return list(map(_chunk_in, self._decoded(reads), reads.locators))
+
+    def vectors_in(self, reads: Reads) -> list[bytes | None]:
+        """The same for their vectors alone. Empty for a chunk that has none."""
+        reads.decoded = self._decoded(reads)
+        return [
+            block.chunks[place].vector or b"" if (place := locator & _PLACE_MASK) < len(block.chunks) else None
+            for block, locator in zip(reads.decoded, reads.locators, strict=True)
+        ]
+
+    def chunk_at(self, reads: Reads, place: int) -> StoredChunk:
+        """One of those that `vectors_in` has found."""
+        return _stored(reads.decoded[place], reads.locators[place] & _PLACE_MASK)
 
     def metas_in(self, reads: Reads) -> list[bytes | None]:
         """The same for the `meta` of the items that begin there."""
@@ -136,10 +161,11 @@ class ChunkReader:
     def _spans_of(self, asked: list[Reads]) -> Spans:
         spans = Spans()
         for group, reads in enumerate(asked):
-            folder, locators = reads.folder, reads.locators[len(reads.blocks) :]
-            spans.paths += [_path(folder, locator >> SEGMENT_SHIFT) for locator in locators]
+            habits, locators = self._habits[reads.folder], reads.locators[len(reads.blocks) :]
+            paths = habits.paths
+            spans.paths += [paths[locator >> SEGMENT_SHIFT] for locator in locators]
             spans.offsets += [locator >> PLACE_BITS & _OFFSET_MASK for locator in locators]
-            spans.sizes += [self._habits[folder].size] * len(locators)
+            spans.sizes += [habits.size] * len(locators)
             spans.groups += [group] * len(locators)
         return spans
 
@@ -174,6 +200,13 @@ class ChunkReader:
         whole = {at for at in longer if len(found[at]) == spans.sizes[at]}
         return [] if may_wait else [at for at in short if at not in whole]
 
+    def _decoded(self, reads: Reads) -> list[Block]:
+        opened = self._opened(reads)
+        try:
+            return list(map(decode_block, opened))
+        except _BAD:
+            return list(map(_block_in, opened))
+
     def _opened(self, reads: Reads) -> list[bytes]:
         """Each block, or nothing for one that does not open."""
         if (cipher := self._cipher_of(reads.folder)) is None:
@@ -188,12 +221,19 @@ class ChunkReader:
         return opened
 
 
-def _chunk_in(plain: bytes, locator: int) -> StoredChunk | None:
+def _block_in(plain: bytes) -> Block:
     try:
-        chunk = (block := decode_block(plain)).chunks[place := locator & _PLACE_MASK]
+        return decode_block(plain)
     except _BAD:
-        return None
-    version, revision = block.version_and_revision()
+        return _NO_BLOCK
+
+
+def _chunk_in(block: Block, locator: int) -> StoredChunk | None:
+    return _stored(block, place) if (place := locator & _PLACE_MASK) < len(block.chunks) else None
+
+
+def _stored(block: Block, place: int) -> StoredChunk:
+    chunk, (version, revision) = block.chunks[place], block.version_and_revision()
     return StoredChunk(block.id or "", block.label, version, block.first + place, chunk.text, chunk.vector, revision)
 
 

@@ -1,0 +1,50 @@
+/* A round of a search whose rows are on disk: which to read, and which of those may be hits. `last` is the rank to beat,
+   or INT64_MIN. */
+#include "kernel.h"
+#include <stdlib.h>
+
+enum { ROUNDING = ONE / 500 }; /* twice the most that a fine vector's cosine can differ from the stored one's */
+
+static int by_row(const void *a, const void *b) { return (eight(a + 8) > eight(b + 8)) - (eight(a + 8) < eight(b + 8)); }
+
+/* Moves the best estimates to the front, and counts them: `most`, or all that may beat the last. They are in the order
+   of their sources, and their places are plain locators. */
+uint32_t take_best(Found *found, uint32_t count, uint32_t most, int64_t last, float error) {
+    int64_t least = last == INT64_MIN ? last : rank_of(less_error((last >> 32) / (PRECISE / ONE), error), 0);
+    uint32_t taken = 0, sources = 0;
+    FOR(i, count) {
+        Found next = found[i];
+        if (next.rank < least || (taken == most && !beats(next, *found))) continue;
+        found[i] = found[taken < most ? taken : 0], keep(found, &taken, most, next);
+    }
+    FOR(i, taken) found[i].place -= ON_DISK, sources |= found[i].row >> 48;
+    if (sources) qsort(found, taken, sizeof *found, by_row);
+    return taken;
+}
+
+/* Moves to the front, and counts, the rows that may be among the `most` best and beat the last. Only those are rotated,
+   which gives them the very scores that they would have in memory. Each one's `row` ends in its former place. */
+uint32_t score_found(Found *found, uint32_t count, const char *vectors, const char *query, uint32_t dim,
+                     const float *signs, uint32_t most, int64_t last) {
+    float asked[MAX_DIM], turned[MAX_DIM], fine[MAX_DIM / 2 + 1], length = squared_length(query, 4 * dim);
+    int32_t cosines[2 * MAX_HITS];
+    uint32_t kept = 0;
+    FOR(i, count = MIN(count, 2 * MAX_HITS)) {
+        const float *vector = (const float *)vectors + i * dim;
+        float product = 0, squares = 0;
+        FOR(d, dim) product += vector[d] * ((const float *)query)[d], squares += vector[d] * vector[d];
+        float cosine = product / sqrtf(squares * length);
+        cosines[i] = fabsf(cosine) < 2 ? ONE * cosine : 0;
+    }
+    int32_t low = last == INT64_MIN ? LOWEST : (last >> 32) / (PRECISE / ONE);
+    low = floor_for(cosines, count, most, most, low) - ROUNDING;
+    FOR(i, count) {
+        if (cosines[i] < low) continue;
+        if (!kept) rotate(query, dim, signs, asked);
+        rotate(vectors + 4 * i * dim, dim, signs, turned), encode_fine(turned, dim, (char *)fine);
+        Found own = found[i];
+        own.rank = rank_of(fine_score((char *)fine, asked, dim), own.rank), own.row = own.row >> 48 << 48 | i;
+        found[kept++] = own;
+    }
+    return kept;
+}
