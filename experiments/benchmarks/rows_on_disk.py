@@ -80,6 +80,15 @@ def cpu_s(group: NodeGroup) -> float:
     return sum(sum(each.cpu_times()[:2]) for each in psutil.Process(group.pid(0)).children(recursive=True))
 
 
+def outwait_start(group: NodeGroup) -> None:
+    """A node reads all its content once after it starts."""
+    before_s = 0.0
+    while (now_s := cpu_s(group)) - before_s > 0.12:
+        before_s = now_s
+        time.sleep(1.5)
+    print("idle", flush=True)
+
+
 def main(options: argparse.Namespace) -> None:
     if not options.folder.exists():
         load(options.folder)
@@ -87,6 +96,7 @@ def main(options: argparse.Namespace) -> None:
     group.start(0)
     try:
         group.wait_healthy()
+        outwait_start(group)
         for kept in options.kept or (1, 0.33, 0):
             threading.Thread(target=keep_dropping, args=(options.folder, kept, stop := threading.Event())).start()
             try:

@@ -9,7 +9,7 @@ from bisect import bisect_left
 from collections.abc import Generator, Iterable, Sequence
 from itertools import chain
 from operator import attrgetter
-from typing import NamedTuple, Protocol, TypeVar, cast
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 from msgspec import Struct
 
@@ -26,6 +26,7 @@ FOUND = struct.Struct("q4Q")  # as in native/api.h
 _WORDS, _ROW, _PLACE, _PLACES = 5, 1, 2, (1 << 48) - 1  # of one, and where two of its fields are
 _ROUND_READS = 400  # about two milliseconds
 _BRIEF_READS = 600
+_NONE = set[int]()
 _NO_RANK = -(1 << 63)
 _FOUNDS = ffi.typeof("Found[]")
 _order, _source = attrgetter("rank", "id"), attrgetter("source")
@@ -143,16 +144,17 @@ class DiskRows:
 
     def _scored(self, found: Pointer, asked: list[Reads], query: Query, most: int, last: int) -> list[Row]:
         """Of the rows that were read, those that may be among the `most` best and beat the `last` rank."""
-        size, vectors, starts = len(query.vector or b""), list[bytes | None](), {}
+        size, starts = len(query.vector or b""), {}
+        vectors: list[Any] = []
         for reads in asked:
             starts[found[len(vectors)].row >> 48] = reads, len(vectors)
             vectors += self._chunks.vectors_in(reads)
-        count, lacking = len(vectors), set[int]()
-        if None in vectors or len({size, *map(len, cast(list[bytes], vectors))}) > 1:
+        count, lacking = len(vectors), _NONE
+        if None in vectors or set(map(len, vectors)) != {size}:
             self.missed |= None in vectors
             lacking = {place for place, vector in enumerate(vectors) if len(vector or b"") != size}
             vectors, most = [bytes(size) if at in lacking else vector for at, vector in enumerate(vectors)], count
-        joined = b"".join(cast(list[bytes], vectors))
+        joined = b"".join(vectors)
         kept = lib.score_found(found, count, joined, query.vector, size // 4, SIGNS, most, last)
         rows, chunk_at = [], self._chunks.chunk_at
         for rank, at, locator, origin, id_ in FOUND.iter_unpack(ffi.buffer(found, kept * FOUND.size)):

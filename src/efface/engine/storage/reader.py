@@ -7,6 +7,8 @@ it, and a segment store that is made again names its files from a new random sta
 import struct
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Sequence
+from itertools import chain
+from operator import le
 from pathlib import Path
 
 import msgspec
@@ -17,7 +19,6 @@ from efface.base.disk import Disk, RealDisk
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.frames import (
     BLOCK_BYTES,
-    BLOCK_PREFIX,
     PLACE_BITS,
     PREFIX_BYTES,
     SEGMENT_SHIFT,
@@ -31,7 +32,7 @@ from efface.engine.storage.spans import DiskSpans, FileSpans, SpanReader, Spans
 
 _FIRST_READ_BYTES = BLOCK_BYTES + 256
 _MOST_FIRST_READ_BYTES = 20 << 10
-_BAD = InvalidTag, IndexError, struct.error, msgspec.DecodeError
+_BAD = InvalidTag, ValueError, IndexError, struct.error, msgspec.DecodeError
 _MOST_PATHS = 1024
 _NO_BLOCK = Block(None, "", 0, 0, [])
 _BRIEF_BLOCK_BYTES = 1 << 17
@@ -39,7 +40,7 @@ _BRIEF_BLOCK_BYTES = 1 << 17
 _MOSTLY_MISSED, _TURNS_A_SAMPLE, _REMEMBERED_READS = 0.5, 16, 64
 _PLACE_MASK = (1 << PLACE_BITS) - 1
 _OFFSET_MASK = MAX_FILE_BYTES - 1
-_prefix, _length = BLOCK_PREFIX.unpack_from, struct.Struct("<I").unpack_from
+_length, _NONCE = struct.Struct("<I").unpack_from, slice(4, PREFIX_BYTES)  # the two halves of BLOCK_PREFIX
 
 
 class StoredChunk(Struct, frozen=True, gc=False):
@@ -121,7 +122,8 @@ class ChunkReader:
 
     def fetch(self, asked: Iterable[Reads], may_wait: bool) -> None:
         """Gives each the rest of its blocks, or only those that are in memory. Any thread may call it."""
-        usual, direct = list[Reads](), list[Reads]()
+        usual: list[Reads] = []
+        direct: list[Reads] = []
         for reads in asked:
             if not reads.is_done:
                 if (habits := self._habits.get(reads.folder)) is None:
@@ -171,8 +173,9 @@ class ChunkReader:
 
     def _share_out(self, asked: list[Reads], spans: Spans, found: list[bytes], may_wait: bool) -> list[int]:
         """Returns how many blocks each has gained."""
-        short = [at for at, raw in enumerate(found) if len(raw) < PREFIX_BYTES or len(raw) < _length(raw)[0]]
-        if short:
+        short: list[int] = []
+        if not _are_whole(found):
+            short = [at for at, raw in enumerate(found) if len(raw) < PREFIX_BYTES or len(raw) < _length(raw)[0]]
             short = self._read_longer(asked, spans, found, short, may_wait)
         counts, start = [], 0
         for reads in asked:
@@ -211,14 +214,23 @@ class ChunkReader:
         """Each block, or nothing for one that does not open."""
         if (cipher := self._cipher_of(reads.folder)) is None:
             return [b""] * len(reads.blocks)
-        opened, open_ = [], cipher.open
-        for raw in reads.blocks:
-            try:
-                length, nonce = _prefix(raw)
-                opened.append(open_(nonce, raw[PREFIX_BYTES:length], None))
-            except _BAD:
-                opened.append(b"")
-        return opened
+        open_, blocks = cipher.open, reads.blocks
+        try:
+            return [open_(raw[_NONCE], raw[PREFIX_BYTES : _length(raw)[0]], None) for raw in blocks]
+        except _BAD:
+            return [_opened_alone(cipher, raw) for raw in blocks]
+
+
+def _are_whole(blocks: list[bytes]) -> bool:
+    sizes = list(map(len, blocks))
+    return min(sizes) >= PREFIX_BYTES and all(map(le, chain.from_iterable(map(_length, blocks)), sizes))
+
+
+def _opened_alone(cipher: Cipher, raw: bytes) -> bytes:
+    try:
+        return cipher.open(raw[_NONCE], raw[PREFIX_BYTES : _length(raw)[0]], None)
+    except _BAD:
+        return b""
 
 
 def _block_in(plain: bytes) -> Block:

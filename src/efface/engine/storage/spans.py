@@ -199,7 +199,8 @@ class FileSpans:
     ) -> tuple[list[bytes], list[int]]:
         """The bytes of each span, and their count or -errno."""
         count, data = len(files), room.bytes
-        packed = array("q", files + spans.offsets + spans.sizes + spans.groups + [0] * (2 * count))
+        packed = array("q", files + spans.offsets + spans.sizes + spans.groups)
+        packed.frombytes(bytes(16 * count))  # for the loop's two columns
         used = loop(i64(packed), count, room.pointer, *more)
         starts, got = packed[4 * count : 5 * count], packed[5 * count :].tolist()
         found = [data[start : start + size] if size > 0 else b"" for start, size in zip(starts, got, strict=True)]
