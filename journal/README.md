@@ -100,6 +100,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Where a search's CPU goes](search-budget.md)
 - [Why searches failed at full size, and why they cost more there](search-balance.md)
 - [The index for large tenants](vector-index.md)
+- [Scanning a spread tenant's parts together](spread-scans.md)
 - [Recall on data that the rule was not made for](recall.md)
 - [Recall for each kind of vector in a tenant](bugs/recall_falls_for_new_topics.md)
 - [Which replica answers a hybrid search](bugs/hybrid_pages_out_of_step.md)

@@ -133,13 +133,13 @@ def test_the_kernel_passes_under_the_sanitizers(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(redirect)
     settings = {"PYTHONPATH": str(tmp_path), "LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0"}
     chosen = "stopped_and_killed or any_dimension or any_script or several or group_is or equal or budget or as_one"
-    chosen += " or all_words or scrambled or with_gaps"
+    chosen += " or all_words or scrambled or with_gaps or keep_apart"
     command = [sys.executable, "-m", "pytest", "-qs", "-p", "no:cacheprovider", "tests/index", "-k", chosen]
     run = subprocess.run(command, cwd=ROOT, env=os.environ | settings, capture_output=True)
     assert run.returncode == 0, (run.stdout + run.stderr).decode()
     catalog = ["tests/lineage/test_ancestry.py", "tests/engine/test_table.py", "tests/engine/test_loops.py"]
-    catalog.append("tests/fuzz/test_templates.py")
+    catalog += "tests/fuzz/test_templates.py", "tests/storage/test_cold_reads.py"
     settings["PYTHONMALLOC"] = "malloc"  # or it would not see the ends of Python's small arrays
-    command[-3:] = *catalog, "-k", "plain_sets or plain_dictionaries or test_loops or test_templates"
+    command[-3:] = *catalog, "-k", "plain_sets or plain_dictionaries or test_loops or test_templates or as_asked"
     run = subprocess.run(command, cwd=ROOT, env=os.environ | settings, capture_output=True)
     assert run.returncode == 0, (run.stdout + run.stderr).decode()

@@ -64,7 +64,7 @@ class Gatherer:
 
     def search_together(self, gatherings: list[Gathering]) -> None:
         at, standings = carried(max([each.call.position for each in gatherings])), Standings()
-        parked: dict[int, Parked] = {}
+        parked: dict[tuple[bytes, int], Parked] = {}
         try:
             passed = [
                 (each, view)
@@ -83,7 +83,7 @@ class Gatherer:
             failure_of(error, "a batch of searches")
         left = []
         for each in gatherings:
-            if own := parked.get(id(each.call.query)):
+            if own := parked.get((each.key, id(each.call.query))):
                 self._local.count_whole([each.key])
                 self._park(each, own)
             elif not each.reply.done():
