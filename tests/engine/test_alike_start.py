@@ -7,6 +7,7 @@ from efface.base.items import Body, Chunk, Head, Item, Kind, RecordDetail, encod
 from efface.engine.list_numbers import write_list_numbers
 from efface.engine.loading import read_content
 from efface.engine.query import Query
+from efface.engine.slice import Copied
 from efface.engine.storage import parcels
 from efface.engine.view import PeerView
 from tests.engine.rig import Rig
@@ -50,7 +51,7 @@ async def test_a_copy_reads_no_vector_back_for_an_axis_until_it_ends(monkeypatch
     sender, receiver = await filled(), Rig()
     [part] = receiver.slice.index._parts
     async for parcel in PeerView(sender.slice).parcels():
-        receiver.slice.admit_parcel(parcel, 3 * RECORDS)
+        receiver.slice.admit(Copied(parcel, 3 * RECORDS))
         if has_axis_early:
             await read_content(receiver.slice)
         await settle(receiver)

@@ -37,6 +37,9 @@ ONLY = {
     "SearchView": {"engine/search:view"},
     "slice_.admit": {
         "shard/replica:apply",
+        "shard/replica:replicate",
+        "engine/loading:_drop_old_meta",
+        "engine/stubs:_stub_in_slots",
         "engine/stubs:_append_stubs",
         "engine/stubs:forget",
         "engine/purge:_empty_sparse_files",
@@ -44,12 +47,12 @@ ONLY = {
     "segment_store.put": {"engine/slice:admit"},
     "segment_store.put_new": {"engine/slice:admit"},
     "Contents": {"engine/slice:__init__"},
-    "segment_store.put_parcel": {"engine/slice:admit_parcel"},
-    "admit_parcel": {"shard/replica:replicate"},
-    "enter_framed": {"engine/slice:admit_parcel", "engine/loading:_enter_framed"},
-    "enter_loaded": {"engine/loading:_enter_read"},
-    "segment_store.put_stubs": {"engine/slice:admit_stubs"},
-    "admit_stubs": {"engine/stubs:_stub_in_slots"},
+    "segment_store.put_parcel": {"engine/slice:_admit_parcel"},
+    "enter_framed": {"engine/slice:_admit_parcel", "engine/loading:_enter_framed"},
+    "enter_loaded": {"engine/loading:_enter_read", "engine/loading:_withhold_orphans"},
+    "enter_renewed": {"engine/renewing:renew_some"},
+    "slice_.show": {"engine/confirming:confirm", "engine/confirming:confirm_at_once"},
+    "segment_store.put_stubs": {"engine/slice:_admit_stubs"},
 }
 
 

@@ -4,6 +4,7 @@ import pytest
 
 from efface.engine.purge import purge
 from efface.engine.query import Query
+from efface.engine.slice import Copied
 from efface.engine.storage import parcels
 from efface.engine.view import PeerView
 from tests.engine.rig import Rig, artifact
@@ -24,7 +25,7 @@ async def copy(sender: Rig, receiver: Rig, meanwhile=lambda: None) -> set[bytes]
     """Returns the keys that the parcels brought."""
     before = set(receiver.slice.catalog.heads)
     async for parcel in PeerView(sender.slice).parcels():
-        receiver.slice.admit_parcel(parcel, sender.slice.catalog.chunks)
+        receiver.slice.admit(Copied(parcel, sender.slice.catalog.chunks))
         meanwhile()
     return set(receiver.slice.catalog.heads) - before
 

@@ -11,7 +11,9 @@ from efface.base.errors import Internal, Unavailable
 from efface.base.items import Item, Kind
 from efface.cluster.control.links import Links
 from efface.engine.catalog import Catalog
+from efface.engine.confirming import confirm
 from efface.engine.coverage import covers
+from efface.engine.renewing import change_model, renew_some
 from efface.engine.verify import find_leftovers, verify_from
 from efface.engine.view import View
 from tests.engine.rig import TENANT, Rig, artifact, record
@@ -113,9 +115,9 @@ async def test_an_artifact_that_is_withheld_through_a_change_of_model_gets_its_j
     rig.slice.admit([item := artifact("a", 1, recipe="summary")])
     tenant = rig.state.tenants[TENANT]
     tenant.model_at = tenant.rebuilt_at = 1
-    rig.slice.change_model()
+    change_model(rig.slice)
     while rig.slice.is_renewing:
-        await rig.slice.renew_some()
+        await renew_some(rig.slice)
     assert "a" not in rig.found()
     rig.slice.admit([record(1, "bob")])
     assert "a" in rig.found() and rig.slice.catalog.waiting.get(item.head.key) == "summary"
@@ -170,9 +172,9 @@ async def test_a_new_record_waits_for_its_own_commit_where_a_lost_write_had_its_
     rig.slice.admit([lost], {key: (1, 1)})
     rig.slice.admit([record(2, "ada")], {digest("r2"): (2, 1)})
     rig.slice.admit([Item(replace(lost.head, seqno=3, number=3), lost.body)], {key: (2, 2)})
-    await rig.slice.confirm((2, 1))
+    await confirm(rig.slice, (2, 1))
     assert rig.found() == {"r2"}
-    await rig.slice.confirm((2, 2))
+    await confirm(rig.slice, (2, 2))
     assert rig.found() == {"r1", "r2"}
 
 

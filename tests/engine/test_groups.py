@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from efface.base.errors import Unavailable
 from efface.base.items import Item
 from efface.cluster.control.model import Tenant
-from efface.engine import groups
+from efface.engine import groups, purge
 from efface.engine.groups import in_groups
 from efface.engine.purge import purge_all
 from efface.engine.slice import Slice
@@ -159,8 +159,8 @@ async def test_a_slice_that_waits_for_a_commit_keeps_no_other_locked(replica, mo
     async def until_confirmed(_):
         locked.extend(slice_ for slice_ in replica.slices if slice_.upkeep.locked())
 
-    monkeypatch.setattr(Slice, "has_replaced_rows", property(lambda slice_: slice_ is waiting))
-    monkeypatch.setattr(Slice, "until_confirmed", until_confirmed)
+    monkeypatch.setattr(purge, "has_replaced_rows", lambda slice_: slice_ is waiting)
+    monkeypatch.setattr(purge, "until_confirmed", until_confirmed)
     replica.erase_all()
     await replica.purge()
     assert locked == [waiting] and not await replica.verify()

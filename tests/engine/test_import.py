@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from efface.base.items import Item, RecordDetail, encode_detail
 from efface.engine.catalog import Catalog
+from efface.engine.confirming import confirm
 from efface.engine.parsing import frames_of_drafts
 from efface.engine.query import Query
 from efface.engine.slice import steps
@@ -50,7 +51,7 @@ async def outcome_of(parts: list[list[Item]], earlier: list[Item]) -> list[objec
         rig.slice.admit(part, {item.head.key: PUT for item in part})
     look()
     rig.erase("ada")
-    await rig.slice.confirm(PUT)
+    await confirm(rig.slice, PUT)
     look()
     await rig.restart()
     look()

@@ -14,7 +14,7 @@ from efface.base.items import Body, Chunk, Head, Item, Kind, RecordDetail, encod
 from efface.engine import verify
 from efface.engine.index import framing, part, postings, terms, writer
 from efface.engine.list_numbers import lacks_list_numbers, write_list_numbers
-from efface.engine.loading import read_content
+from efface.engine.loading import is_damaged, read_content
 from efface.engine.purge import compact, is_sparse, purge
 from efface.engine.query import Query
 from efface.engine.storage import appending, index_frames
@@ -157,7 +157,7 @@ async def test_a_bad_index_frame_costs_nothing(rig):
     rig.disk.flip_bit(path, rig.disk.read_file(path).index(b"word\0u"))
     assert await leftovers(rig) == {"corruption": 1}
     await rig.restart()
-    assert not rig.slice.is_damaged and await leftovers(rig) == {} and state(rig) == before
+    assert not is_damaged(rig.slice) and await leftovers(rig) == {} and state(rig) == before
 
 
 @pytest.mark.parametrize(

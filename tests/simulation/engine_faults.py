@@ -4,7 +4,7 @@ import random
 from unittest import mock
 
 from efface.cluster.keys.replica_keys import FOLDER, manifest_of
-from efface.engine.slice import Slice
+from efface.engine.slice import Copied, Slice, Stubs
 from tests.simulation.loop import current
 from tests.simulation.machine import Machine
 
@@ -17,7 +17,7 @@ class ShortMemory:
         admit = Slice.admit
 
         def admit_or_fail(slice_: Slice, *given):
-            if (node := current().name.partition("/")[0]) not in self.short:
+            if (node := current().name.partition("/")[0]) not in self.short or isinstance(given[0], Copied | Stubs):
                 return admit(slice_, *given)
             self.short.discard(node)
             owner, step = rng.choice([(slice_.catalog, "enter"), (slice_.index, "hide"), (slice_.index, "add")])

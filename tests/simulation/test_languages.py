@@ -10,8 +10,8 @@ import pytest
 from efface.api import schemas as s
 from efface.base.languages import LANGUAGES
 from efface.base.tasks import attempt
+from efface.engine import renewing
 from efface.engine.index.terms import chunk_words, query_words
-from efface.engine.slice import Slice
 from efface.shard.calls import TakeRecords
 from efface.shard.spread import moving
 from tests.simulation.plain import record
@@ -52,11 +52,11 @@ async def test_a_language_changes_in_place_and_no_whole_reply_lacks_a_record(sho
         await asyncio.sleep(0.05)
         await renew_some(slice_)
 
-    hers, searches, renew_some = record("a", "canary", who="ada"), [], Slice.renew_some
+    hers, searches, renew_some = record("a", "canary", who="ada"), [], renewing.renew_some
     await shop.store(hers, *(record(f"r{n}", "refunded") for n in range(600)))
     await shop.certificate(await shop.erase("ada"))
     taken, watching = await shop.snapshot(), asyncio.ensure_future(keep_searching())
-    with patch.object(Slice, "renew_some", renew_slowly):
+    with patch.object(renewing, "renew_some", renew_slowly):
         await shop.ask("put_tenant", s.TenantSettings(language="english", shards=1 + (meanwhile == "a spread")))
         assert (await shop.put(hers)).results[0].status == "erased"
         if meanwhile in ("a failover", "a restore"):
@@ -75,7 +75,7 @@ async def test_a_tenant_is_searched_however_many_others_change_their_language(sh
     others = [shop.other(f"other {number}") for number in range(70)]
     for each in shop, *others:
         await each.store(record("r", "refunded"))
-    with patch.object(Slice, "renew_some", lambda _: asyncio.sleep(1)):
+    with patch.object(renewing, "renew_some", lambda _: asyncio.sleep(1)):
         for each in others:
             await each.ask("put_tenant", s.TenantSettings(language="english"))
         assert not await attempt(others[-1].once("search", s.Search(text="refunded")))

@@ -9,7 +9,7 @@ from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.base.tasks import attempt
 from efface.chaos.models import LEAST_SCORE, vector
-from efface.engine.slice import Slice
+from efface.engine import renewing
 from efface.server.cache import STALE_S
 from efface.server.front import Front
 from tests.set_up import need
@@ -227,10 +227,10 @@ async def test_builds_read_no_old_vector_and_wait_for_the_new_ones(shop, rebuild
         await asyncio.sleep(1)
         await renew_some(slice_)
 
-    renew_some = Slice.renew_some
+    renew_some = renewing.renew_some
     await fill(shop)
     await shop.store(s.Artifact("due", "summary", [s.Parent(record="r39")], "summary"))
-    with patch.object(Slice, "renew_some", slowly):
+    with patch.object(renewing, "renew_some", slowly):
         await change(shop, SAME_SIZE, rebuild=rebuild)
         await reach("the jobs to be done", lambda: is_idle(shop, SAME_SIZE), 0.05)
         await finish(shop, SAME_SIZE, [*NAMES, *SUMMARIES, "due"])

@@ -13,10 +13,12 @@ from functools import partial
 import numpy as np
 
 from efface.base.disk import Disk
+from efface.base.items import Kind
+from efface.base.tasks import paced
 from efface.engine.cost import STEP_US
 from efface.engine.heads import Rows, distinct
 from efface.engine.index.batch import Fine
-from efface.engine.slice import Slice, cost_us
+from efface.engine.slice import STEP_ITEMS, Slice, cost_us
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.index_frames import NO_TRAINING, wants_index_frame
 from efface.engine.storage.segment import Segment
@@ -31,6 +33,34 @@ _READ_ON_A_THREAD_BYTES = 256 << 10
 async def load(slice_: Slice, is_doubted: bool = False) -> None:
     """Files that are doubted are read whole, so that the slice knows all that it has lost when this returns."""
     await _Loading(slice_).run(is_doubted)
+
+
+def is_damaged(slice_: Slice) -> bool:
+    """Whether the load met synced bytes that were bad or gone, so that items may be missing."""
+    return slice_.segment_store.damaged
+
+
+def is_outdated(slice_: Slice) -> bool:
+    """Whether the load found that its files end before what was synced."""
+    return slice_.segment_store.outdated
+
+
+def has_unread_content(slice_: Slice) -> bool:
+    """Whether the load took records from their index frames, and `read_content` has yet to check the rest."""
+    return bool(slice_.segment_store.unchecked)
+
+
+def missing(slice_: Slice) -> dict[bytes, int] | None:
+    """By key, the seqno of each item that the load found damaged, and that has not come back. None if unknown."""
+    store, heads = slice_.segment_store, slice_.catalog.heads
+    if store.has_lost_slots:
+        return None
+    return {key: seqno for key, seqno in store.lost.items() if key not in heads or heads[key].seqno < seqno}
+
+
+def start_empty(slice_: Slice) -> bool:
+    """In place of `load`, for a tenant's first item here. False if its folder holds items after all."""
+    return not list(slice_.segment_store.load())
 
 
 async def read_content(slice_: Slice) -> None:
@@ -70,6 +100,7 @@ class _Loading:
         self._disk, self._metrics = slice_.context.env.disk, slice_.context.env.metrics
         self._read: list[Stored] = []  # and not yet entered
         self._cost_us = 0
+        self._with_old_meta: list[bytes] = []
 
     async def run(self, is_doubted: bool) -> None:
         index, segments = self._index, self._loader.begin()
@@ -89,8 +120,8 @@ class _Loading:
                     await asyncio.sleep(0)
                     if self._slice.closed:
                         break
-        await self._slice.withhold_orphans()
-        await self._slice.drop_old_meta()
+        await self._withhold_orphans()
+        await self._drop_old_meta()
         if building:
             await building
         await index.finish_restoring([segment.search_rule for segment in surveyed])
@@ -128,8 +159,30 @@ class _Loading:
     def _enter_read(self) -> None:
         stored, self._read, self._cost_us = self._read, [], 0
         self._loader.note_unframed([item.head.key for item, _ in stored if wants_index_frame(item)], is_stale=False)
-        self._slice.enter_loaded(stored)
+        for head in self._slice.enter_loaded(stored):
+            if head.kind is not Kind.ARTIFACT:
+                self._slice.lacked_subjects |= not head.purged
+            elif not (head.purged and head.job):
+                self._with_old_meta.append(head.key)
         self._metrics['efface_start_items_total{from="content"}'] += len(stored)
+
+    async def _withhold_orphans(self) -> None:
+        """The newest files are read first, so most artifacts come before their ancestors."""
+        slice_ = self._slice
+        async for numbers in paced(slice_.lineage.awaited_numbers(), STEP_ITEMS):
+            slice_.lineage.note_records(numbers)
+        if not slice_.closed:
+            slice_.enter_loaded([])
+        async for keys in paced(list(slice_.catalog.artifact_keys), 64 * STEP_ITEMS):
+            if not slice_.closed:
+                slice_.withhold(keys)
+
+    async def _drop_old_meta(self) -> None:
+        """And old names, before any rebuild. The next purge overwrites them."""
+        slice_ = self._slice
+        async for keys in paced(self._with_old_meta, STEP_ITEMS // 8):
+            if not slice_.closed:
+                slice_.admit(slice_.copies(keys))
 
     async def _take_census(self, segments: list[Segment]) -> dict[Segment, tuple[set[int], int]]:
         """Readies the index for the rows that name a list.

@@ -5,11 +5,23 @@ vectors, and with the job that makes new ones. That form depends only on the ite
 all replicas agree on it with no write, and so does a snapshot, a moved range or a late write from before the change.
 """
 
+from collections.abc import Iterator
+from dataclasses import dataclass
+
 from msgspec.structs import replace
 
 from efface.base.items import EMBED, SET_ASIDE, Body, Chunk, Item, Kind, artifact_detail, encode_detail, record_detail
 from efface.base.job_states import Event, Job, State, job_of, with_job
 from efface.cluster.control.model import Tenant
+
+
+@dataclass
+class Renewal:
+    """How far one slice has come."""
+
+    keys: Iterator[bytes]  # that are still to be renewed
+    beside: tuple[int, int] = (0, 0)  # the last change that was put before the latest step
+    has_old_words: bool = False  # of an earlier language
 
 
 def renewed(item: Item, tenant: Tenant) -> Item:

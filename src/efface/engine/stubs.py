@@ -104,9 +104,8 @@ def _stub_in_slots(step: list[tuple[Slice, list[bytes]]], forgotten: Set[bytes])
         stubs = stubs.take(fits.nonzero()[0])
     slots, keys, is_naming = pack_stubs(stubs, context.cipher), stubs.keys.tolist(), stubs.fields["subjects"] != 0
     for slice_, (first, end) in zip(rows, pairwise(accumulate(map(len, rows.values()), initial=0)), strict=True):
-        own = Stubs(keys[first:end], rows[slice_], is_naming[first:end], slots[first * SLOT_BYTES : end * SLOT_BYTES])
-        context.env.metrics["efface_purge_bytes_erased_total"] += slice_.admit_stubs(own)
-        context.env.metrics["efface_purge_bytes_written_total"] += len(own.slots)
+        own_slots = slots[first * SLOT_BYTES : end * SLOT_BYTES]
+        slice_.admit(Stubs(keys[first:end], rows[slice_], is_naming[first:end], own_slots))
 
 
 def _stubs_of(heads: Heads, context: EngineContext, forgotten: Set[bytes]) -> tuple[Heads, Mask]:

@@ -4,6 +4,7 @@ A failover may lose one, so no reader is shown it. The files and the catalog hav
 erasures go by them. The index and the suggest list keep the version before it, and so do gets, which find that here.
 """
 
+import asyncio
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import islice
 
@@ -11,6 +12,7 @@ import numpy as np
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.items import Item, Kind
+from efface.base.tasks import Signal
 from efface.engine.heads import Keys, among, keys_in
 from efface.engine.storage.index_frames import IndexFrame
 
@@ -27,6 +29,8 @@ class Unconfirmed:
         # What readers get instead, for each key but those of new records. None if that is nothing.
         self.shown: dict[bytes, Item | None] = {}
         self.last: Put = (0, 0)
+        self.confirmed: Put = (0, 0)  # all through this have been shown
+        self.confirming, self.newly_confirmed = asyncio.Lock(), Signal()
 
     def __len__(self) -> int:
         return len(self._puts)

@@ -14,6 +14,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
+from efface.engine import renewing
 from efface.engine.slice import Slice
 from efface.shard.replica import Replica
 
@@ -32,9 +33,9 @@ class Renewing:
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         state = self._state
         if isinstance(command, c.ChangeModel) and state.has_new_model(command.tenant):
-            self._begin(command.tenant, Slice.change_model)
+            self._begin(command.tenant, renewing.change_model)
         elif isinstance(command, c.ChangeLanguage) and state.tenants[command.tenant].language_at == state.position:
-            self._begin(command.tenant, Slice.change_language)
+            self._begin(command.tenant, renewing.change_language)
 
     def _begin(self, tenant: bytes, change: Callable[[Slice], None]) -> None:
         shards = list(filter(self._replicas.__contains__, self._state.tenants[tenant].shards))
@@ -49,7 +50,9 @@ class Renewing:
     def _take_stock(self) -> None:
         self._slices = {slice_: None for slice_ in self._slices if slice_.is_renewing}
         changes = (
-            (self._state.tenants[one.tenant].language_at, one.shard) for one in self._slices if one.has_old_words
+            (self._state.tenants[one.tenant].language_at, one.shard)
+            for one in self._slices
+            if one.renewal and one.renewal.has_old_words
         )
         before, self._rewording = self._rewording, {shard: at for at, shard in sorted(changes, reverse=True)}
         for shard in before | self._rewording:
@@ -67,5 +70,5 @@ class Renewing:
             if not (due := [slice_ for slice_ in self._slices if self._replicas[slice_.shard].open]):
                 await self._stirred.wait(LOADING_S if self._slices else 60)
             for slice_ in due:
-                await attempt(slice_.renew_some())
+                await attempt(renewing.renew_some(slice_))
                 await asyncio.sleep(0)

@@ -7,6 +7,7 @@ lost until it is given up (cluster/control/refills.py).
 from efface.base.items import Item
 from efface.base.tasks import attempt
 from efface.cluster.control.model import without
+from efface.engine import loading
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.shard import calls
 from efface.shard.replica import Replica
@@ -41,11 +42,11 @@ async def _borrow_all(replica: Replica, node: str) -> None:
 
 async def _borrow(replica: Replica, slice_: Slice, node: str) -> None:
     """Only the very versions that were lost. A holder that lags may have others, and none that can be judged here."""
-    keys, env = list(slice_.missing() or ()), replica.env
+    keys, env = list(loading.missing(slice_) or ()), replica.env
     while keys and not slice_.closed:
         call = Lend(replica.number, replica.state.position, slice_.tenant, keys[:STEP_ITEMS])
         items, used = await env.net.call(env.store_of(node, replica.number), call, LEND_S)
-        missing = slice_.missing() or {}
+        missing = loading.missing(slice_) or {}
         replica.apply(slice_.tenant, [item for item in items if item.head.seqno == missing.get(item.head.key)])
         del keys[:used]
 
