@@ -1,7 +1,9 @@
 """The disk that old versions took comes back."""
 
 import asyncio
+from unittest.mock import patch
 
+from efface.engine import purge
 from efface.engine.storage import appending
 from tests.set_up import need
 from tests.simulation.plain import record
@@ -63,3 +65,19 @@ async def test_a_compaction_waits_while_most_of_the_reserve_is_gone(shop, monkey
     assert min(free) > 250_000 and len(await shop.found("text")) == 180
     shop.world.machines["n1"].disk.capacity_bytes = None
     assert await within(130, lambda: disk_bytes(shop) < 9_000_000)
+
+
+@simulated(nodes=1, encrypt=False)
+async def test_small_tenants_are_swept_together_and_keep_their_zeros_until_room_is_short(shop):
+    tenants, disk = [shop.other(f"t{number}") for number in range(20)], shop.world.machines["n1"].disk
+    await asyncio.sleep(5)  # past the first sweep
+    for text in "first", "second", "third":
+        for one in tenants:
+            await one.store(record("a", f"{text} " * 8000))
+    before = disk_bytes(shop)
+    with patch.object(purge, "overwrite", side_effect=purge.overwrite) as overwrite:
+        assert await within(130, lambda: not disk.holds(b"first first") and not disk.holds(b"second second"))
+    assert overwrite.call_count == 1 and disk_bytes(shop) == before
+    disk.write_file("ballast", bytes(100 << 20))
+    disk.fill(9 << 20)
+    assert await within(130, lambda: disk_bytes(shop) < before / 2)
