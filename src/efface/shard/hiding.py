@@ -16,7 +16,7 @@ class Hiding:
     """The board lists a slice from before it shows the tombstone as applied, until nothing of that is left to hide."""
 
     def __init__(self, env: Environment, shards: range) -> None:
-        self._board = env.board
+        self._board, self._pace = env.board, env.pace
         self._slices: dict[Slice, None] = {}
         self._changed = Signal()
         for shard in shards:
@@ -35,7 +35,11 @@ class Hiding:
     async def wait(self, shard: int, tenant: bytes) -> None:
         await self._changed.until(lambda: not self.has(shard, tenant), WAIT_S, "a large erasure is being applied")
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
+        """It never rests, since its tenants wait. But another's small write needs dozens of turns of the loop."""
+        await self._pace.run_bulk(self._take_steps())
+
+    async def _take_steps(self) -> NoReturn:
         while True:
             await (asyncio.sleep(0) if self._slices else self._changed.wait(60))
             if slice_ := next(iter(self._slices), None):

@@ -33,7 +33,7 @@ class SnapshotService:
         self._headroom: dict[int, Headroom] = {}  # by shard
         store.as_reader(calls.ListSeqnos, _list_seqnos, lambda _: calls.StatePage({}, 0))
         store.as_reader(calls.Export, self._export, lambda c: ([], len(c.keys)))
-        self._env.net.handle(calls.ListErased, self._list_erased)
+        self._env.net.handle(calls.ListErased, lambda call: self._env.pace.run_bulk(self._list_erased(call)))
         self._env.net.handle(calls.ListGoneArtifacts, self._list_gone_artifacts)
         self._env.net.handle(calls.Load, lambda call: self._env.pace.run(self._load(call)))
 
