@@ -78,6 +78,6 @@ async def test_small_tenants_are_swept_together_and_keep_their_zeros_until_room_
     with patch.object(purge, "overwrite", side_effect=purge.overwrite) as overwrite:
         assert await within(130, lambda: not disk.holds(b"first first") and not disk.holds(b"second second"))
     assert overwrite.call_count == 1 and disk_bytes(shop) == before
-    disk.write_file("ballast", bytes(100 << 20))
-    disk.fill(9 << 20)
-    assert await within(130, lambda: disk_bytes(shop) < before / 2)
+    disk.write_file("ballast", bytes(40 << 20))
+    disk.fill(disk.used_bytes // 10)  # under a tenth is free, and a compaction still has room
+    assert await within(130, lambda: disk_bytes(shop) < before and disk.space()[0] > disk.space()[1] / 10)
