@@ -40,6 +40,23 @@ lease to end. No two clocks are compared, so skew does not matter.
   should not lose the second that it has had.
 - Routes that show no tenant's data, and the node's own probes, used to wait for a look whose result they ignored. They no longer do.
 
+## Measured
+
+Three nodes with two serving processes each, 40,000 chunks of 384 dimensions, 3,000 searches a second. One cluster had its bundle in MinIO,
+behind `experiments/benchmarks/late_relay.py` at 15 ms, and the other in a folder. `experiments/benchmarks/search_path.py` drove both at
+once, on four cores of a crowded machine, which is why both tails are long. Every run:
+
+| | Bucket: p50; p99, ms | Folder: p50; p99, ms |
+| --- | --- | --- |
+| Plain HTTP with the header | 8.0; 22.8 | 8.2; 23.4 |
+| | 8.1; 36.4 | 8.3; 33.7 |
+| | 8.2; 25.1 | 8.3; 24.5 |
+| Streams | 7.8; 22.4 | 8.1; 21.7 |
+| No header | 39.9; 83.8 | 8.6; 40.9 |
+| No header, and connections for only 25 ms of searches | Half timed out | 8.3; 26.1 |
+
+So the bucket costs a caller with the header nothing that shows, and one without it two read times.
+
 ## What is left
 
 A bundle that cannot be read at all, and a caller that was frozen too. Refusing whenever a look fails would cure the

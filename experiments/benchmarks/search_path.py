@@ -21,12 +21,13 @@ import numpy as np
 import uvloop
 
 from efface import Client
+from efface.bench import connections
 from efface.bench.connections import Call, Pool
 from efface.bench.streams import StreamPool, streamed
 from efface.bench.workload import Workload, tenant_name
 from efface.client.access import Node, find_nodes
 
-WARM_UP_S = 1.0
+WARM_UP_S = 3.0  # until the searches are gathered
 TICK_S = 0.001
 PARTIAL = 206  # in place of an HTTP status
 
@@ -38,7 +39,9 @@ def make_calls(node: Node, options: argparse.Namespace, start_s: float) -> list[
     tenants = [0] * count if options.hot else workload.query_tenants(rng, count).tolist()
     vectors, texts = workload.query_vectors(rng, count), workload.query_texts(rng, count)
     calls = []
-    for row, due_s in enumerate((start_s + rng.exponential(1 / rate, count).cumsum()).tolist()):
+    dues_s = rng.exponential(1 / rate, count).cumsum()
+    is_sent = (dues_s > WARM_UP_S) | (rng.random(count) < (options.rises_from or options.rate) / options.rate)
+    for row, due_s in zip(np.flatnonzero(is_sent).tolist(), (start_s + dues_s[is_sent]).tolist(), strict=True):
         vector = b'"vector":"%b",' % b2a_base64(vectors[row].data, newline=False) * (options.mode != "keyword")
         text = b'"text":"%b",' % texts[row].tobytes() * (options.mode != "vector")
         body = b'{%b%b"k":%d,"candidates":100}' % (vector, text, options.k)
@@ -50,6 +53,8 @@ def make_calls(node: Node, options: argparse.Namespace, start_s: float) -> list[
 
 async def send_calls(client_toml: Path, options: argparse.Namespace, start_s: float) -> list[tuple[int, float]]:
     """Each search's status and latency, after the warm-up."""
+    if options.no_recent:
+        connections.with_recent = bytes
     nodes = find_nodes(client_toml, None, None, None)
     calls, outcomes, unsettled = make_calls(nodes[0], options, start_s), [], 0
 
@@ -120,6 +125,7 @@ def main() -> None:
     parser.add_argument("clusters", type=Path, nargs="+")
     for name, default in {"chunks": 4_000_000, "tenants": 1000, "dim": 64, "rate": 21_000, "seconds": 4}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--rises-from", type=int, default=0, help="the rate until the timing begins")
     parser.add_argument("--k", type=int, default=10)
     parser.add_argument("--erasures", type=int, default=0)
     parser.add_argument("--in-flight-ms", type=int, default=25, help="there are connections for so long a latency")
@@ -127,6 +133,7 @@ def main() -> None:
     parser.add_argument("--mode", choices=["vector", "keyword", "hybrid"], default="vector")
     parser.add_argument("--nodes", type=int, nargs="*", help="ask only these, counted from 0")
     parser.add_argument("--hot", action="store_true", help="search only the largest tenant")
+    parser.add_argument("--no-recent", action="store_true", help="send no Efface-Recent over plain HTTP")
     parser.add_argument("--stream", action="store_true", help="in place of plain HTTP")
     options = parser.parse_args()
     start_s = time.monotonic() + 1.5 + options.rate / options.generators * options.seconds * 2e-5

@@ -26,7 +26,8 @@ def widths(width, rate, looks, search_s=50e-6):
     """A process costs 0.15 of a core if it searches at all."""
     found = []
     for _ in range(looks):
-        busy = ServerLoad(min(1.0, 0.15 + search_s * rate / width.value), rate // width.value)
+        searching = search_s * rate / width.value
+        busy = ServerLoad(min(1.0, 0.15 + searching), rate // width.value, 0.0, min(1.0, searching))
         found.append(width.look([busy] * width.value + [ServerLoad(0.01)] * (PROCESSES - width.value)))
     return found
 
@@ -40,6 +41,22 @@ def test_dear_searches_are_packed_less_tightly():
     width = Width(PROCESSES)
     assert widths(width, 670, 25)[-1] == 1
     assert set(widths(width, 670, 200, search_s=0.001)[25:]) == {3}
+
+
+@pytest.mark.parametrize(("rate", "search_s", "waking_s"), [(670, 0.0002, 0.0006), (1000, 0.0003, 0.0014)])
+def test_cheap_searches_are_gathered_though_each_wakes_a_process_while_they_are_spread(rate, search_s, waking_s):
+    width = Width(PROCESSES)
+    for _ in range(2 * balancing.CALM_LOOKS):
+        each = rate // width.value
+        wakings = each if each < balancing.UNBATCHED else 100
+        load = ServerLoad(each * search_s + wakings * waking_s, each, 0.0, each * search_s)
+        width.look([load] * width.value + [ServerLoad(0.01)] * (PROCESSES - width.value))
+    assert width.value == 1
+
+
+def test_few_searches_are_not_gathered_on_processes_that_an_import_fills():
+    width = Width(PROCESSES)
+    assert {width.look([ServerLoad(0.7, 50, 0.0, 0.01)] * PROCESSES) for _ in range(50)} == {PROCESSES}
 
 
 def test_it_follows_a_load_that_grows_and_narrows_only_after_a_long_calm():
@@ -156,6 +173,24 @@ async def test_a_tls_client_is_told_to_connect_again_and_then_reaches_the_other_
     reply = await wire.ask(search())
     assert (reply.body, reply.headers["connection"]) == (b"1", "close")
     assert await served_by([await node.connect(1, trust)]) == [0]
+
+
+@pytest.mark.parametrize(("gap_s", "requests", "width"), [(0.01, 10, 1), (0.2, 200, 1), (0.01, 40, 1), (0.01, 60, 2)])
+async def test_a_surge_is_spread_before_the_next_look_and_the_backlog_of_a_stall_is_not(node, gap_s, requests, width):
+    await node.start()
+    node.narrow()
+    for batch in range(1, 6):
+        node.servers[0]._balancer.count(batch * gap_s, requests)
+    assert node.board.width() == width
+
+
+async def test_an_idle_process_passes_a_new_tls_connection_on(node, tmp_path):
+    (config,) = init_cluster(tmp_path / "c", ["127.0.0.1:27000"], 1, {})
+    await node.start(public_context(config.folder))
+    for _ in range(balancing.CALM_LOOKS + 1):
+        node.servers[0]._balancer.look(0.2, 1000)
+        node.servers[1]._balancer.look(0.0, 0)
+    assert await served_by([await node.connect(1, ssl.create_default_context(cafile=config.folder / "ca.pem"))]) == [0]
 
 
 async def test_a_stream_moves_with_its_token_and_each_search_is_answered_once(node):

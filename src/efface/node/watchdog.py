@@ -9,6 +9,8 @@ import mmap
 import time
 from pathlib import Path
 
+from efface.base.tasks import to_tick_s
+
 LOOK_S = 1.0
 STUCK_LOOKS = 60  # counted, so that a pause of the whole node blames nobody
 
@@ -23,7 +25,7 @@ class LeaderHeartbeat:
     def keep_beating(self) -> None:
         """In the child, on its event loop."""
         self._beats[0] = (self._beats[0] + 1) % 256
-        asyncio.get_running_loop().call_later(LOOK_S, self.keep_beating)
+        asyncio.get_running_loop().call_later(to_tick_s(LOOK_S), self.keep_beating)
 
     def has_stopped(self, pid: int) -> bool:
         """Whether the child's loop has long stood still, without any use of a CPU."""

@@ -3,7 +3,7 @@
 A process pays for its wake-ups and rounds however few searches share them. So the first process sets a width, and
 those beyond it hand their searching connections to those within. It widens at once when they are nearly full, and
 one that is far fuller than the others gives them some connections. Otherwise connections stay where the kernel put
-them, as on a quiet node. See journal/search-path.md.
+them, as on a quiet node. See journal/search-path.md and journal/low-rates.md.
 
 A plain connection moves between two requests, and its client cannot tell. A TLS connection cannot move, so its client
 is asked to make a new one, which is handed over before its handshake.
@@ -25,11 +25,14 @@ from efface.base.tasks import now_s
 
 FILL = 0.7  # of a process's time
 OVERHEAD = 0.1  # the least that one pays for searching at all
+UNBATCHED = 400  # searches a second. With fewer, a process is woken for each, and runs a round for each
+WAKING_S = 0.0015  # the most that this takes, with the waits for a CPU
 TOO_FULL = 0.1  # above the fill
 CHEAP_SEARCH_S = 0.0005  # Dearer ones queue for longer at the same fill, so it falls with their cost, down to half.
 SATURATED = 0.95  # it cannot tell how much more is wanted
 UNEVEN = 0.15  # above the mean of those that take searches
 WORTH_NARROWING = 300  # searches a second, on the node
+SURGE_S, SURGE_REQUESTS = 0.02, 64  # the least time and count that show a sudden rise
 # In looks at the load, of which there are five a second:
 CALM_LOOKS = 5
 CALM_LOOKS_AFTER_WIDENING = 50
@@ -102,9 +105,10 @@ class Width:
 
     def look(self, loads: Sequence[ServerLoad]) -> int:
         busy, searches = _mean_busy(loads[: self.value]), sum(load.searches_per_s for load in loads)
-        search_s = sum(load.busy for load in loads) / max(searches, 1)
+        # Not by all the time spent: searches that are spread thinly seem dear, and would then never be gathered.
+        search_s = sum(load.searching for load in loads) / max(searches, 1)
         fill = FILL / min(max(search_s / CHEAP_SEARCH_S, 1), 2)
-        self._needs.append(need := sum(max(0.0, load.busy - OVERHEAD) for load in loads) / (fill - OVERHEAD))
+        self._needs.append(need := sum(map(_work, loads)) / (fill - OVERHEAD))
         # One saturated process may show only a stall, so it brings one more, and not all.
         any_saturated = any(load.busy >= SATURATED for load in loads[: self.value])
         is_too_full = busy > fill + TOO_FULL
@@ -127,6 +131,12 @@ class Width:
         self._needs.clear()
 
 
+def _work(load: ServerLoad) -> float:
+    """What would be left of it in a process that searches anyway."""
+    waking = load.searches_per_s * WAKING_S if load.searches_per_s < UNBATCHED else 0.0
+    return max(0.0, min(load.busy - OVERHEAD, max(load.searching, load.busy - waking)))
+
+
 def _mean_busy(loads: Sequence[ServerLoad]) -> float:
     return sum(load.busy for load in loads) / len(loads)
 
@@ -146,6 +156,8 @@ class Balancer:
         self._random = random.Random()  # the module's was seeded before the fork
         self._has_given = False  # connections at the last look, so this one's load is partly from before
         self._room: dict[int, float] = {}  # of those that may be given connections
+        self._requests, self._counted_from_s, self._surge_per_s = 0, 0.0, math.inf
+        self._is_outdated = False  # that and the width, since it was idle at the last look
 
     def listen(self, take: Callable[[socket.socket, bytes | None], None]) -> None:
         inbox = self._inboxes[self._slot]
@@ -155,14 +167,29 @@ class Balancer:
         asyncio.get_running_loop().remove_reader(self._inboxes[self._slot].reader.fileno())
         self._board.set_load(self._slot, ServerLoad(0.0))
 
-    def look(self, busy: float, searches_per_s: float) -> None:
-        self._board.set_load(self._slot, ServerLoad(busy, round(searches_per_s), now := now_s()))
-        loads, before = self._board.loads(), self._width
+    def count(self, at_s: float, requests: int) -> None:
+        """A process that has all the searches does not wait for its next look, if they have surged past its means.
+
+        It goes by how fast they arrive, which a stall does not change.
+        """
+        if self._width > 1 or not self._decider:
+            return
+        self._requests += requests
+        if (passed_s := at_s - self._counted_from_s) >= SURGE_S:
+            count, self._requests, self._counted_from_s = self._requests, 0, at_s
+            if count >= max(SURGE_REQUESTS, passed_s * self._surge_per_s):
+                self.look(1.0, count / passed_s)
+
+    def look(self, busy: float, searches_per_s: float, searching: float = 0.0) -> None:
+        self._board.set_load(self._slot, ServerLoad(busy, round(searches_per_s), now := now_s(), searching))
+        if not (self._decider or searches_per_s) and busy < OVERHEAD:  # most processes are idle, most of the time
+            self._is_outdated, self._has_given = True, False
+            return
+        loads, before = self._board.loads(), self._board.width() if self._is_outdated else self._width
         if self._decider:
             self._board.set_width(self._decider.look(loads))
-        heard = [now - load.at_s < SILENT_S for load in loads]
-        self._width = width = self._board.width() if heard[0] else len(loads)
-        self._room = {slot: max(0.05, 1 - loads[slot].busy) ** 2 for slot in range(width) if heard[slot]}
+            self._surge_per_s = searches_per_s / min(max(busy, OVERHEAD), 0.5) if len(loads) > 1 else math.inf
+        width = self._survey(loads, now)
         leaving: list[Movable] = []
         if self._slot >= width:
             leaving = [connection for connection in self._connections if connection.has_searched][: self._moves]
@@ -172,16 +199,24 @@ class Balancer:
             leaving = self._random.sample(list(self._connections), round(share * len(self._connections)))
         elif busy > max(FILL, (mean := _mean_busy(loads[:width])) + UNEVEN) and not self._has_given:
             self._room = {slot: mean - loads[slot].busy for slot in self._room if loads[slot].busy < mean}
-            searching = [connection for connection in self._connections if connection.has_searched]
+            searchers = [connection for connection in self._connections if connection.has_searched]
             # One connection that fills a process would fill any other too.
-            count = min(round((1 - mean / busy) * len(searching)), len(searching) // 2, self._moves)
-            leaving = self._random.sample(searching, count if self._room else 0)
+            count = min(round((1 - mean / busy) * len(searchers)), len(searchers) // 2, self._moves)
+            leaving = self._random.sample(searchers, count if self._room else 0)
         self._has_given = bool(leaving)
         for connection in leaving:
             connection.leave(self.hand_over)
 
+    def _survey(self, loads: Sequence[ServerLoad], now: float) -> int:
+        heard = [now - load.at_s < SILENT_S for load in loads]
+        self._width, self._is_outdated = self._board.width() if heard[0] else len(loads), False
+        self._room = {slot: max(0.05, 1 - loads[slot].busy) ** 2 for slot in range(self._width) if heard[slot]}
+        return self._width
+
     def passes_on(self, client: socket.socket) -> bool:
         """Whether another process has taken this new connection, which could not move later."""
+        if self._is_outdated:
+            self._survey(self._board.loads(), now_s())
         return self._width < len(self._inboxes) and self.hand_over(client)
 
     def hand_over(self, client: socket.socket, stream: bytes | None = None) -> bool:
