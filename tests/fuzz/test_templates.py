@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 from efface.api import limits, stream
 from efface.base.errors import Refused
 from efface.engine.wire import cut_vectors
+from efface.server.http.batches import Search
 from efface.server.http.router import Router
 from efface.server.http.templates import Templates
 from efface.server.vectors import SURELY_UNIT, unit
@@ -93,3 +94,11 @@ def test_a_vector_of_another_size_or_length_is_left_to_the_decoder():
         searches = [(filled(BODIES[0], each, b""), b"") for each in (direction(1, 2), vector, vector)]
         assert not check(searches + [(BODIES[-1], each) for each in (direction(1, 2), vector, vector)])
     assert check([(BODIES[-1], direction(seed, 2)) for seed in range(3)]) == 2
+
+
+def test_batches_are_seldom_cut_while_most_searches_have_no_template():
+    known, usual = Templates(), Search(None, MATCH, b"", filled(BODIES[0], direction(1, 8), b""))
+    known.learn(known.cut([usual])[0][0], MATCH.decode(usual.body))
+    mixed = [usual, *[Search(None, MATCH, b"", b'{"text":"a"}')] * 3]
+    assert sum(any(known.cut(mixed)[0]) for _ in range(100)) < 10
+    assert sum(all(known.cut([usual] * 4)[0]) for _ in range(100)) > 80

@@ -75,3 +75,20 @@ async def test_a_bug_closes_its_own_connection_and_logs_nothing_of_the_request(s
     assert (await sound.ask(search())).status == 200
     assert await doomed.is_closed()
     assert "KeyError" in caplog.text and "ada@x" not in caplog.text
+
+
+async def test_no_connection_gets_bytes_that_another_has_left_in_the_buffers_of_tls(site, contexts):
+    await site.start(contexts[0])
+    sound = await site.connect(contexts[1])
+    for left in b"\x17\x03\x03\x00\x40half", b"\x17\x03\x03\x00\x20" + b"x" * 200, b"GET / HTTP/1.1\r\n\r\n" * 9:
+        for tls in contexts[1], None:
+            other = await site.connect(tls)
+            await until(lambda: len(site.server._connections) == 2)
+            if tls:
+                assert (await other.ask(search())).status == 200
+            with other.writer.get_extra_info("socket").dup() as raw:
+                raw.send(left)
+            assert [(await sound.ask(search())).status for _ in range(2)] == [200] * 2
+            other.writer.transport.abort()
+            await until(lambda: len(site.server._connections) == 1)
+    assert not site.server._clients.incoming.pending + site.server._clients.outgoing.pending
