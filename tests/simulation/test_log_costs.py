@@ -9,7 +9,10 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.bells import Bells
+from efface.bundle.recovery_log.gate import FOLDER
+from efface.bundle.tail import TAIL
 from efface.cluster.control import commands as c
+from efface.cluster.control.local_log import LocalLog
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.scripted import simulated
@@ -112,3 +115,36 @@ async def test_a_burst_of_redactions_waits_out_no_long_gap_and_has_no_node_sync_
     assert not meter.calls["log", "Keep"]
     assert 160 < meter.entries() < 220  # gaps of 12 ms make 125, and take no longer
     assert took_s[100] < 0.07 and took_s[189] < 0.09 and took_s[197] < 0.1
+
+
+@simulated(**SHAPE)
+async def test_no_node_syncs_its_log_during_a_burst_and_each_does_afterwards(shop):
+    await shop.store(record("a", "text"))
+    await asyncio.sleep(11)
+    with mock.patch.object(LocalLog, "sync", autospec=True, side_effect=LocalLog.sync) as sync:
+        await burst(shop, 1600)  # for longer than the time between two checkpoints
+        assert not sync.called
+        await asyncio.sleep(60)
+    assert len({id(call.args[0]) for call in sync.call_args_list}) == 3
+
+
+@simulated(**SHAPE)
+async def test_blocked_waits_for_one_write_to_each_place_at_the_same_time_and_not_for_the_tail(shop):
+    def slowly(store):
+        replace, names = store.replace, written.setdefault(store, [])
+
+        async def write(name, *rest):
+            names.append(name)
+            await asyncio.sleep(1000 if name == TAIL else 0.1)
+            return await replace(name, *rest)
+
+        return mock.patch.object(store, "replace", write)
+
+    await shop.store(record("a", "text"))
+    await shop.snapshot()
+    await shop.erase("first")
+    await asyncio.sleep(3)
+    written = {}
+    with slowly(shop.bundle), slowly(shop.archive):
+        assert 0.1 < await timed(shop, "ada") < 0.15
+    assert [sum(name.startswith(FOLDER) for name in names) for names in written.values()] == [1, 1]

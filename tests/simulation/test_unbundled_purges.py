@@ -3,6 +3,7 @@
 import asyncio
 
 from efface.base.tasks import attempt
+from efface.bundle.recovery_log.gate import FOLDER
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.tail import TAIL
 from tests.simulation.archive import words_in_snapshots
@@ -13,14 +14,14 @@ from tests.simulation.words import make_word
 
 @simulated(encrypt=False)
 async def test_the_snapshots_are_purged_only_once_the_bundle_has_the_erasure(shop):
-    async def replace_all_but_the_tail(name, *rest):
-        if name == TAIL:
-            raise ArchiveError("the tail cannot be written")
+    async def replace_all_but_the_log(name, *rest):
+        if name == TAIL or name.startswith(FOLDER):
+            raise ArchiveError("the log cannot be written")
         return await replace(name, *rest)
 
     await shop.store(record("hers", word := make_word("c", 1), who="ada"))
     await shop.snapshot()
-    replace, shop.bundle.replace = shop.bundle.replace, replace_all_but_the_tail
+    replace, shop.bundle.replace = shop.bundle.replace, replace_all_but_the_log
     assert await attempt(shop.try_to_erase("ada")) is None
     await asyncio.sleep(20)
     assert word in await words_in_snapshots(shop.world)
