@@ -15,6 +15,9 @@ from efface.base.config import shared
 from efface.base.config.layout import Credentials
 from efface.base.items import Item
 from efface.bundle import carbons, facts
+from efface.bundle.entries import Changes, open_entry
+from efface.bundle.envelopes import open_envelope
+from efface.bundle.recovery_log import segments
 from efface.bundle.stores.objects import ArchiveError, Stored, TakenOver
 from efface.bundle.tail import Bundle
 from efface.cluster.keys import vault
@@ -174,6 +177,22 @@ def whole_binder(bundle: Bundle, store: MemoryStore, shard: int) -> facts.Binder
     return binder and ((binder.index and facts.with_index(binder, get(facts.sheet_of(shard, binder.index)))) or binder)
 
 
+def entries_in(world: "World") -> list[segments.Entry]:
+    """In any place, in force or not."""
+    objects = ((store, *each) for store in world.stores.values() for each in store.objects.items())
+    found = (
+        segments.contents_of(Bundle.of(world.config, store), data).records
+        for store, name, data in objects
+        if name.startswith("recovery-log/") and "gate" not in name
+    )
+    return list(dict.fromkeys(each for each in chain(*found) if isinstance(each, segments.Entry)))
+
+
+def changes_in(world: "World", shard: int, binder: facts.Binder) -> list[Changes]:
+    """Of all the entries that the binder has the key to, whether or not it has taken them in."""
+    return list(filter(None, (open_entry(each, binder) for each in entries_in(world) if each.shard == shard)))
+
+
 def items_in_carbons(world: "World", store: MemoryStore) -> list[Item]:
     """All that its binders open, with any secret that the snapshots have had."""
     bundle, objects = Bundle.of(world.config, store), {name: Stored(data, "") for name, data in store.objects.items()}
@@ -184,6 +203,9 @@ def items_in_carbons(world: "World", store: MemoryStore) -> list[Item]:
         for key, secret in product(binder.carbons if binder else (), filter(None, secrets)):
             stored = objects.get(facts.sheet_of(shard, facts.items_key(key)))
             found += chain(*(carbons.open_items(key, carbons.secret_from(secret), stored) or {}).values())
+        for changes, secret in product(changes_in(world, shard, binder) if binder else (), filter(None, secrets)):
+            items = open_envelope(carbons.secret_from(secret), carbons.ITEMS, changes.items, carbons.Items)
+            found += chain(*(items or {}).values())
     return found
 
 

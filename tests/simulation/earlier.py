@@ -20,7 +20,7 @@ _FLAGS = {1: ("stray_key", "unvouched", "trusted"), 2: ("trusted",), 3: ()}
 _acting = contextlib.ExitStack()
 
 # Decorates a test in which the bundle knows nothing of the writes that a loss takes, as under an earlier release.
-without_facts = patch.multiple(Saving, admit=AsyncMock(), note=Mock(), vouch=AsyncMock())
+without_facts = patch.multiple(Saving, admit=AsyncMock(), note=Mock(), prepare=Mock(), vouch=AsyncMock())
 
 
 def _only_on_the_first_shard(tenant: model.Tenant, shard: int, _: bytes) -> bool:

@@ -13,6 +13,7 @@ from efface.base.errors import Refused
 from efface.base.tasks import attempt
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control.carbons import need_snapshot
+from efface.cluster.recording.client import RecoveryLog
 from efface.placement import plan
 from efface.shard.facts import carbons
 from efface.shard.facts.upkeep import TIDY_S
@@ -45,7 +46,9 @@ def no_snapshot_begins():
     return patch.object(Election, "prove_shared", AsyncMock(side_effect=NotShared("n2 cannot see it")))
 
 
+@contextlib.contextmanager
 def listing_no_carbons(shop):
+    """And recording no entries."""
     swap = shop.bundle.swap
 
     async def swap_no_facts(name: str, *rest) -> str:
@@ -53,7 +56,9 @@ def listing_no_carbons(shop):
             raise ArchiveError("it does not answer")
         return await swap(name, *rest)
 
-    return patch.object(shop.bundle, "swap", swap_no_facts)
+    away = AsyncMock(side_effect=ArchiveError("it does not answer"))
+    with patch.object(shop.bundle, "swap", swap_no_facts), patch.object(RecoveryLog, "append", away):
+        yield
 
 
 def has_failed_snapshot(shop) -> bool:

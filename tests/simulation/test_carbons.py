@@ -25,7 +25,7 @@ from tests.simulation.plain import record, summary
 from tests.simulation.redactions import CARD, first_version, redact
 from tests.simulation.scripted import reach, simulated, within, without_interim_snapshots
 from tests.simulation.test_after_give_ups import lose_and_give_up
-from tests.simulation.test_facts import binders_of, restored, sheets_of
+from tests.simulation.test_facts import binders_of, checkpoint, restored, sheets_of
 from tests.simulation.test_following import deletion, note, told
 from tests.simulation.test_markers import KEEP_S, forgotten
 
@@ -171,6 +171,7 @@ async def test_carbons_move_with_the_bundle(shop):
 async def test_no_certificate_overlooks_the_carbons_in_a_place_that_the_bundle_has_left(shop, abandons):
     await begin(shop)
     await shop.store(record("a", CARD, who="ada"))
+    await checkpoint(shop)
     delete = shop.bundle.delete
 
     async def delete_no_facts(names: list[str]) -> None:

@@ -369,7 +369,7 @@ async def test_a_lone_erasure_shows_every_stage_though_none_has_an_entry_of_its_
     status = await shop.status_after(10, await shop.erase("ada"))
     assert [step.state for step in status.timeline][-3:] == ["purging", "verifying", "complete"]
     entries = [[type(each) for each in c.decode(raw).commands] for raw in shop.world.etcd.entries.raw[before:]]
-    stages = [[c.Erase], [c.LogReached], [c.Counted, c.Progress], [c.Progress, c.Receipted]]
+    stages = [[c.Erase], [c.LogReached], [c.EntryKey], [c.Counted, c.Progress], [c.Progress, c.Receipted]]
     assert [kinds for kinds in entries if kinds != [c.Bundled]] == stages
 
 

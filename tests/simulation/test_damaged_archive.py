@@ -7,12 +7,14 @@ import pytest
 
 from efface.base.config.settings import ConfigError
 from efface.bundle.facts import items_key, sheet_of
+from efface.bundle.recovery_log.segments import Entry, contents_of
 from tests.damage import DAMAGES, deleted, flipped, kind_of
+from tests.simulation.bundling import copy_of_bundle
 from tests.simulation.plain import record
 from tests.simulation.restoring import destroy
 from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
-from tests.simulation.test_facts import binders_of, fill_a_sheet
+from tests.simulation.test_facts import binders_of, checkpoint, fill_a_sheet
 from tests.simulation.test_following import deletion
 
 RECORDS = [record(f"r{n}", f"canary {n} " + "words " * 20) for n in range(300)]
@@ -93,8 +95,10 @@ async def test_every_kind_of_object_is_listed(shop):
 async def test_after_a_loss_a_restore_is_right_or_says_what_it_lacks(shop, place, kind, damage):
     taken = await filled(shop)
     destroy(shop.world)
-    damage_one(getattr(shop, place), kind, damage)
-    if kind == "facts/*/binder" and damage is not flipped:
+    name, sound = damage_one(getattr(shop, place), kind, damage)
+    records = contents_of(copy_of_bundle(shop.world), sound).records if kind == "recovery-log/*-*" else []
+    has_entries = any(isinstance(each, Entry) for each in records) and name in shop.bundle.objects
+    if (kind == "facts/*/binder" or has_entries) and damage is not flipped:
         with pytest.raises(ConfigError, match="has lost facts"):
             await shop.restore(taken)
     elif not await shop.try_to_restore(taken):
@@ -174,6 +178,7 @@ async def test_a_give_up_reads_a_damaged_carbon_rightly_or_says_that_it_is_lost(
 
     await filled(shop)
     await shop.store(record("recent", "text"), deletion("his"))
+    await checkpoint(shop)
     for key in binders_of(shop)[0][1].carbons:
         if (name := sheet_of(0, part(key))) in shop.bundle.objects:
             damage_named(shop.bundle, name, damage)

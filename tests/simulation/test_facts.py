@@ -1,6 +1,7 @@
 """Deletions and first subjects outlast a restore and a give-up, and erasures reach them in the bundle."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -12,12 +13,12 @@ from efface.bundle.tail import Bundle
 from efface.shard.facts.sheets import RECENT_BYTES
 from efface.shard.facts.upkeep import TIDY_S
 from tests.set_up import need
-from tests.simulation.archive import whole_binder
+from tests.simulation.archive import changes_in, entries_in, whole_binder
 from tests.simulation.archive_faults import move_to
 from tests.simulation.bundling import Backup, bundle_away
 from tests.simulation.folders import restore_folders
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import simulated, within
+from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_following import deletion, get, note, patch, told
 from tests.simulation.test_markers import KEEP_S, forgotten
@@ -48,15 +49,23 @@ def facts_of(shop) -> list[Fact]:
     keys = {sheet_of(shard, key): key for shard, binder in binders for key in binder.sheets}
     opened = (open_sheet(key, Stored(objects[name], "")) for name, key in keys.items() if name in objects)
     sheets = [facts_in(rows) for rows in opened if rows is not None]
+    sheets += [each.facts for shard, binder in binders for each in changes_in(shop.world, shard, binder)]
     tenant = shop.world.digests.tenant(shop.name)
     return [fact for facts in (*sheets, *(binder.recent for _, binder in binders)) for fact in facts.get(tenant, ())]
+
+
+async def checkpoint(shop) -> None:
+    """Waits until the binders have all entries, and the recovery log has let them go."""
+    need(await within(3 * TIDY_S, lambda: not entries_in(shop.world), 1), "a checkpoint")
 
 
 async def fill_a_sheet(shop) -> None:
     """The facts so far go into it."""
     before = len(sheets_of(shop))
-    await shop.store(*(s.Record(f"filler {before} {n}", ["nobody"]) for n in range(RECENT_BYTES // 48 + 1)))
-    need(len(sheets_of(shop)) > before, "a new sheet")
+    with mock.patch("efface.shard.facts.saving.CHECKPOINT_BYTES", RECENT_BYTES):
+        await shop.store(*(s.Record(f"filler {before} {n}", ["nobody"]) for n in range(RECENT_BYTES // 48 + 1)))
+    await reach("a new sheet", lambda: len(sheets_of(shop)) > before, 0.01)
+    await asyncio.sleep(1)
 
 
 def is_named(shop, person: str) -> bool:
@@ -214,7 +223,8 @@ async def test_the_id_of_a_forgotten_record_is_still_free_after_a_restore(shop):
 async def test_small_writes_share_sheets_which_go_once_every_snapshot_has_their_facts(shop):
     for number in range(200):
         await shop.store(*(record(f"r{number}{letter}", "text") for letter in "abcd"))
-    assert len(sheets_of(shop)) <= 1 + 800 * 48 // RECENT_BYTES
+    await checkpoint(shop)
+    assert len(sheets_of(shop)) == 2
     first = await shop.snapshot()
     await asyncio.sleep(TIDY_S + 1)
     assert len(facts_of(shop)) == 800
@@ -226,6 +236,7 @@ async def test_small_writes_share_sheets_which_go_once_every_snapshot_has_their_
 @simulated()
 async def test_a_sheet_that_comes_back_is_purged_again_and_an_erased_tenant_leaves_none(shop):
     await shop.store(record("a", "text", who="ada"), record("b", "text", who="bob"))
+    await checkpoint(shop)
     old = sheets_of(shop)
     await shop.certificate(await shop.erase("ada"))
     shop.bundle.objects.update(old)

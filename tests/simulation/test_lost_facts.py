@@ -11,6 +11,7 @@ from efface.base.config.settings import ConfigError
 from efface.bundle.facts import binder_of
 from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.tail import TAIL
+from efface.cluster.recording.client import RecoveryLog
 from efface.proof.documents import RESTORE
 from efface.shard.facts.access import Access
 from efface.shard.facts.upkeep import TIDY_S
@@ -204,7 +205,8 @@ async def test_the_next_primary_saves_a_deletion_that_reads_show_and_nobody_repe
     await shop.fail_over(0)
     taken = await shop.snapshot()
     await shop.settle()
-    with patch.object(Access, "write", AsyncMock(side_effect=ArchiveError("it is away"))):
+    away = AsyncMock(side_effect=ArchiveError("it is away"))
+    with patch.object(Access, "write", away), patch.object(RecoveryLog, "append", away):
         need(not await shop.is_stored(gone) and not await shop.text(gone.id), "a deletion that shows, with no reply")
         for _ in range(terms):
             await shop.fail_over(0)

@@ -9,7 +9,7 @@ from efface.bundle.facts import binder_of, count_of
 from tests.simulation import restoring
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
-from tests.simulation.test_facts import restored, sheets_of
+from tests.simulation.test_facts import checkpoint, restored, sheets_of
 from tests.simulation.test_following import deletion
 from tests.simulation.test_starts_on_backups import is_doubted
 
@@ -20,6 +20,7 @@ async def test_a_binder_that_is_put_back_alone_does_not_pass_for_the_latest(shop
     await shop.store(record("a", "secret"), record("b", "text"))
     taken, old = await shop.snapshot(), sheets_of(shop)
     await shop.store(write)
+    await checkpoint(shop)
     restoring.destroy(shop.world)
     shop.bundle.objects.update(old)
     with pytest.raises(ConfigError, match=f"{binder_of(0)} is an old copy"):
@@ -28,6 +29,17 @@ async def test_a_binder_that_is_put_back_alone_does_not_pass_for_the_latest(shop
     await shop.restore(taken)
     await shop.settle()
     assert await is_doubted(shop)
+
+
+@simulated()
+async def test_a_binder_that_is_put_back_is_harmless_until_a_checkpoint_has_followed_it(shop):
+    await shop.store(record("a", "secret"), record("b", "text"))
+    taken, old = await shop.snapshot(), sheets_of(shop)
+    await shop.store(deletion("a"))
+    restoring.destroy(shop.world)
+    shop.bundle.objects.update(old)
+    await restored(shop, taken)
+    assert not await shop.found("secret")
 
 
 @simulated(nodes=7)
@@ -40,6 +52,7 @@ async def test_a_give_up_says_that_an_old_binder_lacks_an_edit(shop):
     await shop.store(record("a", "second"))
     old = sheets_of(shop)
     await shop.store(record("a", "third"))
+    await checkpoint(shop)
     for name in shop.shards[0].members:
         shop.lose(name)
     shop.bundle.objects.update(old)
@@ -52,6 +65,7 @@ async def test_a_new_primary_saves_again_what_an_old_binder_lacks(shop):
     await shop.store(record("a", "secret"), record("b", "text"))
     taken, old = await shop.snapshot(), sheets_of(shop)
     await shop.store(deletion("a"))
+    await checkpoint(shop)
     for machine in shop.world.machines.values():
         machine.kill()
     shop.bundle.objects.update(old)
@@ -69,9 +83,11 @@ async def test_an_old_count_is_harmless(shop, writes_on):
     await shop.store(record("a", "secret"), record("b", "text"))
     taken, old = await shop.snapshot(), shop.bundle.objects[count_of(0)]
     await shop.store(deletion("a"))
+    await checkpoint(shop)
     shop.bundle.objects[count_of(0)] = old
     if writes_on:
         await shop.store(deletion("b"))
+        await checkpoint(shop)
         assert shop.bundle.objects[count_of(0)] != old
     await restored(shop, taken)
     assert not await shop.found("secret")

@@ -28,9 +28,9 @@ from tests.simulation import restoring
 from tests.simulation.archive import items_in_carbons
 from tests.simulation.bundling import Backup, running_on
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated, within
+from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_bundle import restart_all
-from tests.simulation.test_facts import binders_of, facts_of, fill_a_sheet, restored
+from tests.simulation.test_facts import binders_of, checkpoint, facts_of, fill_a_sheet, restored
 from tests.simulation.test_following import deletion
 from tests.simulation.test_starts_on_backups import put_back, stop_all
 
@@ -118,6 +118,7 @@ async def test_a_give_up_believes_no_carbon_that_is_sealed_anew(shop):
     await shop.store(record("a", "first"))
     await shop.snapshot()
     await shop.store(record("a", "second"))
+    await checkpoint(shop)
     lose_the_shard(shop)
     item = max(items_in_carbons(shop.world, shop.bundle), key=lambda each: each.head.seqno)
     false = replace(item, body=replace(item.body, chunks=[replace(item.body.chunks[0], text="false")]))
@@ -134,7 +135,7 @@ async def test_the_log_keeps_no_more_than_two_keys_of_a_shard(shop):
         await shop.store(record(f"r{number}", "text"))
         await shop.fail_over(0)
     await shop.store(record("last", "text"))
-    assert len(shop.world.etcd.state.bundle.signers[0]) == 2
+    assert await within(5, lambda: len(shop.world.etcd.state.bundle.signers[0]) <= 2)
 
 
 async def write_as_0_3_0(shop) -> str:
@@ -143,6 +144,7 @@ async def write_as_0_3_0(shop) -> str:
     taken = await shop.snapshot()
     await shop.store(deletion("a"))
     await fill_a_sheet(shop)
+    await checkpoint(shop)
     for machine in shop.world.machines.values():
         machine.kill()
     need(not shop.world.etcd.state.bundle.signers, "a log with no key")
@@ -220,7 +222,7 @@ async def test_a_give_up_lacks_nothing_after_a_bundle_is_put_back_whose_binder_i
     for text in "second", "third":
         await shop.fail_over(0)
         await shop.store(record("b", text))
-    need(signer not in shop.world.etcd.state.bundle.signers[0], "a key that the log has dropped")
+    await reach("a key that the log has dropped", lambda: signer not in shop.world.etcd.state.bundle.signers[0])
     await shop.settle()
     stop_all(shop)
     put_back(shop.bundle, objects)

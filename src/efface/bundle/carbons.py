@@ -3,20 +3,22 @@
 It is two objects, which the binder lists as it does a sheet (facts.py). Its summary holds digests and numbers. Its
 items open only with both the key in the binder and the snapshots' secret, which a majority must give back. Sealing
 them takes only a public key, which the log has.
+
+The items of the last minute are in the recovery log (entries.py). A new primary *files* those as they are, in a carbon.
 """
 
 import contextlib
 import hmac
 
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from msgspec import Struct
 
 from efface.base.items import Item
 from efface.bundle.copies import either, twice
-from efface.bundle.sealing import new_key, seal, unseal
+from efface.bundle.envelopes import Envelope, open_envelope
+from efface.bundle.sealing import seal, unseal
 from efface.bundle.stores.objects import ArchiveError, Stored
 
-_PUBLIC_BYTES = 32
+ITEMS = "items"
 
 Items = dict[bytes, list[Item]]  # by tenant
 
@@ -39,26 +41,29 @@ def open_summary(key: bytes, stored: Stored | None) -> Summary | None:
 
 
 def seal_items(key: bytes, public: bytes, items: Items) -> bytes:
-    """They begin with the public half of a key pair that is used once."""
-    once = X25519PrivateKey.from_private_bytes(new_key())
-    return once.public_key().public_bytes_raw() + seal(_agreed(key, once, public), "items", items)
+    return Envelope(public, key).seal(ITEMS, items)
+
+
+def seal_filed(key: bytes, of_entries: list[bytes]) -> bytes:
+    """The oldest first."""
+    return seal(key, "filed", of_entries)
 
 
 def open_items(key: bytes, secret: bytes, stored: Stored | None) -> Items | None:
     """None if they are missing or damaged."""
-    if stored:
-        with contextlib.suppress(ArchiveError, ValueError):
-            agreed = _agreed(key, X25519PrivateKey.from_private_bytes(secret), stored.data[:_PUBLIC_BYTES])
-            return unseal(agreed, "items", stored.data[_PUBLIC_BYTES:], Items)
-    return None
-
-
-def _agreed(key: bytes, private: X25519PrivateKey, public: bytes) -> bytes:
-    return hmac.digest(key, private.exchange(X25519PublicKey.from_public_bytes(public)), "sha256")
-
-
-def public_key_of(secret: bytes) -> bytes:
-    return X25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
+    if not stored:
+        return None
+    try:
+        filed = unseal(key, "filed", stored.data, list[bytes])
+    except ArchiveError:
+        return open_envelope(secret, ITEMS, stored.data, Items, key)
+    latest = dict[bytes, dict[bytes, Item]]()
+    for sealed in filed:
+        if (items := open_envelope(secret, ITEMS, sealed, Items)) is None:
+            return None
+        for tenant, its in items.items():
+            latest.setdefault(tenant, {}).update((item.head.key, item) for item in its)
+    return {tenant: list(its.values()) for tenant, its in latest.items()}
 
 
 def secret_from(snapshots_secret: bytes) -> bytes:

@@ -1,10 +1,10 @@
 """What must outlast the loss of a shard's latest writes: their deletions, and whose their records were.
 
-Each shard's primary keeps the latest of these *facts* in one object, its *binder*, which it replaces by
-compare-and-swap. Earlier ones are in *sheets*, which are written once. Facts are keyed digests and numbers, with no id
-or content. The binder has each sheet's key. So it shows which are missing, and nobody can read one that it has dropped.
-A long list of them goes into an *index*, which the binder lists as it does a sheet, so that the binder stays small.
-A second object has the binder's count of writes. It is written after the binder, and shows one that was put back alone.
+Each shard's primary puts these *facts* into the recovery log (entries.py). Its checkpoint is one object, the *binder*,
+which it replaces by compare-and-swap. That holds a few facts, and the rest are in *sheets*, which are written once.
+Facts are keyed digests and numbers, with no id or content. The binder has each sheet's key, or that of an *index* which
+has them. So it shows which are missing, and nobody can read one that it has dropped. A second object has the binder's
+count of writes. It is written after the binder, and shows one that was put back alone.
 
 Any node's folder opens a binder, so its primary signs it with a key that lies on no disk, and it has each sheet's hash.
 
@@ -66,6 +66,14 @@ Facts = dict[bytes, list[Fact]]  # by tenant
 Get = Callable[[str], Awaitable[Stored | None]]
 
 
+class Commit(Struct, array_like=True, frozen=True):
+    """The last that a client may have been told of. A replica that lacks it is old."""
+
+    seqnos: dict[bytes, int] = {}  # of its tenant. 0.3.0 had eight
+    last_change: tuple[int, int] = (0, 0)  # its term and ticket
+    reloaded_at: int = 0  # the position at which the shard had last begun again. The next time voids it
+
+
 class Index(Struct, array_like=True, frozen=True):
     """Those fields of a binder that grow with its shard."""
 
@@ -91,8 +99,8 @@ class Binder(Struct, array_like=True, frozen=True):
     recent: Facts = {}
     # By key. Every snapshot with a higher number was begun after the sheet's facts. None until that is known.
     sheets: dict[bytes, int | None] = {}
-    seqnos: dict[bytes, int] = {}  # of the tenant that was written last, a committed one. 0.3.0 had eight tenants
-    reloaded_at: int = 0  # the position at which the shard had last begun again. The next time voids the seqnos
+    seqnos: dict[bytes, int] = {}  # with `reloaded_at` and `last_change`, its `commit`
+    reloaded_at: int = 0
     has_gap: bool = False  # facts were lost, and have yet to be saved again
     lacks_forgotten: bool = False  # those may have been of forgotten records, which no slice can tell again
     settled_term: int = 0  # all deletions of earlier terms have facts, also those that were never acknowledged
@@ -100,10 +108,20 @@ class Binder(Struct, array_like=True, frozen=True):
     archive: str = ""  # the marker of the snapshots that they add to. Empty while the shard makes none
     builds_on: int = 0  # the carbons and a snapshot with a lower number may both lack a write
     count: int = 0  # of the writes that have changed its `substance`
-    last_change: tuple[int, int] = (0, 0)  # the term and the ticket of the change that `seqnos` stands for
+    last_change: tuple[int, int] = (0, 0)
     signer: bytes = b""  # its primary's public key. 0.3.0 did not sign
     hashes: dict[bytes, bytes] = {}  # by the `keys`. One that 0.3.0 has listed lacks it until a primary has read that
     index: bytes = b""  # its key, if there is one. In the bundle, the binder leaves out what that has
+    entry_keys: dict[bytes, bytes] = {}  # the private halves, by the public ones
+    folded: tuple[int, int, int] = (0, 0, 0)  # it has the entries through this generation, term and number
+    folded_by: bytes = b""  # the signer then. Later entries are under that key, or a later one
+
+    @property
+    def commit(self) -> Commit:
+        return Commit(self.seqnos, self.last_change, self.reloaded_at)
+
+    def with_commit(self, commit: Commit) -> "Binder":
+        return replace(self, seqnos=commit.seqnos, last_change=commit.last_change, reloaded_at=commit.reloaded_at)
 
     @property
     def listing(self) -> Index:
@@ -115,7 +133,8 @@ class Binder(Struct, array_like=True, frozen=True):
     @property
     def substance(self) -> tuple[object, ...]:
         """An old copy that differs in this must not pass for the latest."""
-        return self.recent, self.sheets, self.carbons, self.has_gap, self.lacks_forgotten, self.builds_on
+        listed = self.recent, self.sheets, self.carbons, self.entry_keys
+        return *listed, self.has_gap, self.lacks_forgotten, self.builds_on, self.commit
 
     @property
     def keys(self) -> set[bytes]:

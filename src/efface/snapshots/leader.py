@@ -15,7 +15,8 @@ from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, caller
 from efface.base.tasks import attempt, every, now_s, together
-from efface.bundle.carbons import public_key_of, secret_from
+from efface.bundle.carbons import secret_from
+from efface.bundle.envelopes import public_key_of
 from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver, Unfit, fetch
 from efface.bundle.succession import require_unclaimed
 from efface.cluster.control import calls as control_calls

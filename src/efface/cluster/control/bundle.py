@@ -18,6 +18,7 @@ class BundleState(Struct):
     irrevocable_at: int = 0  # no erasure and no revocation of a token comes after this position, once it is decided
     binders: dict[int, int] = {}  # by shard: the position at which the log learnt that it has one
     signers: dict[int, list[bytes]] = {}  # by shard: the keys that its binder may be under, the oldest first
+    entry_keys: dict[int, bytes] = {}  # by shard
     adoption: str = ""  # the last time that the nodes went on with a copy of it
     adopted_terms: list[int] = []  # each shard's term then. A binder of that term or an earlier one may be old
     moved_at: int = 0  # the position of the last stage of a move
@@ -34,7 +35,12 @@ class BundleState(Struct):
 
     def adopt(self, command: c.BundleAdopted, terms: list[int]) -> None:
         if command.adoption != self.adoption:
-            self.adoption, self.adopted_terms = command.adoption, terms
+            self.adoption, self.adopted_terms, self.entry_keys = command.adoption, terms, {}
+
+    def replace_entry_key(self, command: c.EntryKey, position: int) -> None:
+        if self.entry_keys.get(command.shard, b"") == command.replaces:
+            self.entry_keys[command.shard] = command.public
+            self.binders.setdefault(command.shard, position)
 
     def may_be_copied(self, shard: int, term: int) -> bool:
         """Whether a binder that was last written in this term may have come with a copy."""
@@ -60,7 +66,7 @@ class BundleState(Struct):
                 self.signers[command.shard] = list(dict.fromkeys([*keys, command.key]))
             case c.ClaimBundle():
                 self.decided_at, self.origin, self.seen_by = position, command.origin, ()
-                self.generation, self.signers = command.generation, {}
+                self.generation, self.signers, self.entry_keys = command.generation, {}, {}
         if self.decided_at == position:
             self.irrevocable_at, self.mirrors = position, Mirrors(changed_at=position)
 

@@ -2,6 +2,7 @@
 
 It writes its own mark there before it writes or purges any sheet. From then on no earlier primary can list a sheet,
 however late its write comes. It signs the binder, and believes only one that is under a key which the log has.
+The binder always has a spare key of this primary's for entries, which is unused until the log names it.
 """
 
 import asyncio
@@ -13,7 +14,10 @@ from functools import partial
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from efface.base.errors import Unavailable
 from efface.base.tasks import TaskGroup, paced
+from efface.bundle.entries import Unfolded, unfolded
+from efface.bundle.envelopes import public_key_of
 from efface.bundle.facts import (
     PARALLEL,
     UNINDEXED,
@@ -29,6 +33,7 @@ from efface.bundle.facts import (
     seal_index,
     sheet_of,
 )
+from efface.bundle.recovery_log.reading import Entries
 from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import Stored
 from efface.cluster.control import commands as c
@@ -60,22 +65,47 @@ class Binding:
     def __init__(self, replica: Replica, access: Access, propose: Propose) -> None:
         self._replica, self._state, self.access, self.propose = replica, replica.state, access, propose
         self._shard, self._term, self._mark = replica.number, replica.shard.term, secrets.token_bytes(8)
-        self._key = Ed25519PrivateKey.from_private_bytes(new_key())
-        self._signer = self._key.public_key().public_bytes_raw()
+        self.key = Ed25519PrivateKey.from_private_bytes(new_key())
+        self.signer = self.key.public_key().public_bytes_raw()
         self._is_key_bundled = True  # false from the proposal of its key until the bundle has that
+        self.own_entry_keys: set[bytes] = set()  # those in the binder that no other primary has used
+        self._spare_secret = self.spare_key = b""
         self.held = Binder()  # as it has last written it
         self.is_sure = False  # that the bundle has no other, unless somebody has put an old one there
         self._tag: str | None = None
         self._index = Index()  # as the binder that it holds has it. Empty if that is not sure
         self._counted: tuple[int, str | None] = 0, None  # with its tag
-        self._writes, self._is_claimed = 0, False
-        self._writings: set[Writing] = set()
-        self._turn = asyncio.Lock()
+        self._writes, self.is_claimed = 0, False
+        self._writings: list[Writing] = []
+        self._turn, self._key_turn = asyncio.Lock(), asyncio.Lock()
 
     async def peek(self, shard: int) -> Binder:
         """Any shard's, as the bundle has it now."""
         is_logged = shard in self._state.bundle.binders
         return (await self._read(shard))[0] or Binder(has_gap=is_logged)
+
+    async def latest(self, shard: int) -> tuple[Binder, Unfolded]:
+        """With the entries after it. A key may have been logged or dropped just now, so they are doubted twice."""
+        for is_last in False, True:
+            found = await self.access.recovery_log.read(shard, fence=False)
+            binder = await self.peek(shard)
+            if (later := await self._open(shard, found, binder)).is_whole or is_last or not found.is_whole:
+                break
+            await self.propose()
+        return binder, later
+
+    async def earlier_entries(self) -> Unfolded:
+        """Afterwards no other entry of an earlier term is acknowledged."""
+        await self.claim()
+        entries, is_whole = await self.access.recovery_log.read(self._shard, fence=True)
+        own = self._state.bundle.generation, self._term, 0
+        return await self._open(
+            self._shard, Entries([each for each in entries if each.stamp < own], is_whole), self.held
+        )
+
+    async def _open(self, shard: int, found: Entries, binder: Binder) -> Unfolded:
+        signers = self._state.bundle.signers_of(shard)
+        return await unfolded(found, binder, None if ANY_KEY in signers else signers)
 
     async def read(
         self, shard: int, keys: Iterable[bytes], binder: Binder | None = None
@@ -117,19 +147,49 @@ class Binding:
 
     @property
     def _lacks_key(self) -> bool:
-        """Whether the log lacks this primary's key, or still allows any."""
-        signers = self._state.bundle.signers_of(self._shard)
-        return self._signer not in signers or ANY_KEY in signers
+        return self.signer not in self._state.bundle.signers_of(self._shard)
 
-    async def _log_key(self, found: Binder) -> None:
-        """The bundle has the key before any binder under it. Old folders would otherwise take that one for damaged."""
-        if self._lacks_key:
-            self._is_key_bundled = False
-            await self.propose(c.BinderKey(self._shard, self._signer, found.signer))
-        if not self._is_key_bundled:
-            await self._replica.follower.published(position := self._state.position)
-            await self._replica.follower.bundled(position)
-            self._is_key_bundled = True
+    @property
+    def may_sign(self) -> bool:
+        return self._is_key_bundled and not self._lacks_key
+
+    async def log_key(self) -> None:
+        """The bundle has the key before anything under it. Old folders would otherwise take that for damaged."""
+        async with self._key_turn:
+            if self._lacks_key:
+                self._is_key_bundled = False
+                await self.propose(c.BinderKey(self._shard, self.signer, ANY_KEY))
+            if not self._is_key_bundled:
+                await self._replica.follower.published(position := self._state.position)
+                await self._replica.follower.bundled(position)
+                self._is_key_bundled = True
+
+    async def drop_old_signers(self) -> None:
+        """From then on no unsigned binder counts. One other key is not worth an entry of the log."""
+        signers = self._state.bundle.signers_of(self._shard)
+        if self.held.folded_by in signers[1:] and (ANY_KEY in signers or len(signers) > 2):
+            await self.propose(c.BinderKey(self._shard, self.signer, self.held.folded_by))
+
+    async def log_spare_key(self) -> None:
+        """Entries are then sealed to that."""
+        if self._has_no_spare or self.spare_key not in self.held.entry_keys:
+            await self.change(unchanged)
+        logged = self._state.bundle.entry_keys.get(self._shard, b"")
+        if not self._has_no_spare:  # or else an earlier try has landed meanwhile
+            await self.propose(c.EntryKey(self._shard, self.spare_key, logged))
+        if self._state.bundle.entry_keys.get(self._shard) not in self.own_entry_keys:
+            raise Unavailable(f"the log has another key for the entries of shard {self._shard}")
+
+    @property
+    def _has_no_spare(self) -> bool:
+        return self.spare_key in (b"", self._state.bundle.entry_keys.get(self._shard))
+
+    def _with_spare(self, keys: dict[bytes, bytes]) -> dict[bytes, bytes]:
+        if self._has_no_spare:
+            self._spare_secret = new_key()
+            self.spare_key = public_key_of(self._spare_secret)
+            self.own_entry_keys = self.own_entry_keys & self.held.entry_keys.keys() | {self.spare_key}
+        return keys | {self.spare_key: self._spare_secret}
 
     async def hash_old_sheets(self) -> None:
         """Those that 0.3.0 has listed, as they are now."""
@@ -157,9 +217,9 @@ class Binding:
         self._replica.env.metrics["efface_corruption_total"] += 1
 
     async def claim(self) -> None:
-        if not self._is_claimed:
+        if not self.is_claimed:
             async with self._turn:
-                if not self._is_claimed:
+                if not self.is_claimed:
                     await self._store(unchanged)
 
     async def announce(self) -> None:
@@ -173,6 +233,7 @@ class Binding:
     async def look(self) -> set[bytes]:
         """Mends the binder, and deletes the sheets that it does not list. Returns the keys of those that are gone."""
         await self.claim()
+        await self.drop_old_signers()
         stored = await self.access.read(self._shard, binder_of(self._shard))
         if not (stored and stored.tag == self._tag and self.is_sure) or self._lacks_key:
             async with self._turn:
@@ -191,7 +252,7 @@ class Binding:
     @contextlib.contextmanager
     def writing(self) -> Iterator[Writing]:
         """Around the writing of sheets, and the change that lists them."""
-        self._writings.add(writing := Writing(self, self._shard))
+        self._writings.append(writing := Writing(self, self._shard))
         try:
             yield writing
         finally:
@@ -208,25 +269,23 @@ class Binding:
         await self.access.delete(self._shard, [sheet_of(self._shard, key) for key in sorted(dropped)])
 
     async def _store(self, edit: Edit) -> None:
-        tag, is_stale = None, not (self._is_claimed and self.is_sure)
+        tag, is_stale = None, not (self.is_claimed and self.is_sure)
         while tag is None:
             found = await self._take_over() if is_stale else self.held
-            await self._log_key(found)
-            binder = edit(before := self.held if self._is_claimed else found)
+            await self.log_key()
+            binder = edit(before := self.held if self.is_claimed else found)
+            binder = replace(binder, entry_keys=self._with_spare(binder.entry_keys))
             count = max(before.count, found.count) + (binder.substance != before.substance)
             known = binder.hashes | {key: its for each in self._writings for key, its in each.hashes.items()}
             hashes = {key: known[key] for key in filter(binder.keys.__contains__, known)}
-            binder = replace(
-                binder, term=self._term, writer=self._mark, count=count, signer=self._signer, hashes=hashes
-            )
+            binder = replace(binder, term=self._term, writer=self._mark, count=count, signer=self.signer, hashes=hashes)
             try:
                 binder, tag = await self._write(binder)
             except BaseException:
                 self.is_sure = False
                 raise
             is_stale = True
-        self.held, self._tag, self._is_claimed, self.is_sure = binder, tag, True, True
-        await self._log_key(binder)  # from now on no unsigned one counts
+        self.held, self._tag, self.is_claimed, self.is_sure = binder, tag, True, True
 
     async def _write(self, binder: Binder) -> tuple[Binder, str | None]:
         """Returns it with its index, and its tag if it has landed."""
@@ -243,14 +302,14 @@ class Binding:
                     self._index, rest = rest, Index(hashes=writing.hashes)
             self._writes += 1
             age = self._state.position, self._writes
-            data = seal_binder(self.access.bundle, self._shard, binder.listing_only(rest), age, self._key)
+            data = seal_binder(self.access.bundle, self._shard, binder.listing_only(rest), age, self.key)
             return binder, await self.access.write(self._shard, binder_of(self._shard), data, self._tag)
 
     async def _take_over(self) -> Binder:
         """Reads it, for a write over it. Unless it is plainly no successor's, the log must say that there is none."""
         found, tag = await self._read(self._shard)
-        is_lost = not found and (bool(tag) or self._is_claimed or self._shard in self._state.bundle.binders)
-        if is_lost or (found and found.writer != self._mark and (found.term >= self._term or self._is_claimed)):
+        is_lost = not found and (bool(tag) or self.is_claimed or self._shard in self._state.bundle.binders)
+        if is_lost or (found and found.writer != self._mark and (found.term >= self._term or self.is_claimed)):
             await self.propose()
         self._tag, self._index = tag, Index()
         return found or Binder(has_gap=is_lost, count=self._counted[0])

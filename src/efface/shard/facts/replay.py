@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from efface.base.digests import united
 from efface.base.items import Head, Item, Kind, record_detail, vacant_outline
 from efface.base.tasks import paced
-from efface.bundle.facts import Did, Fact
+from efface.bundle.facts import Commit, Did, Fact
 from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
 from efface.shard.facts.items import after, lost_record
@@ -33,14 +33,13 @@ async def replay(primary: Primary) -> None:
     state, sheets = primary.state, primary.facts.sheets
     if primary.replica.number not in state.losses.reloading or not state.bundle.shared:
         return
-    await primary.facts.binding.claim()  # the shard's former members may only be cut off, and still take writes
+    await primary.facts.checkpoints.fold_earlier()  # its former members may only be cut off, and still take writes
     await reclaim(primary)
     lacking = await _lacking(primary)
     # They are saved anew, since their sheets may count as covered by a snapshot that was made of old folders.
     again = {tenant: [fact for facts in its.values() for fact in facts] for tenant, its in lacking.items()}
     await primary.follower.bundled(max((state.tenants[tenant].erased_at for tenant in again), default=0))
-    sheets.forget_seqnos()
-    await sheets.add(sheets.screened(again))
+    await sheets.add(sheets.screened(again), lambda old: old.with_commit(Commit(reloaded_at=sheets.reloaded_at)))
     for tenant, its in lacking.items():
         async for some in paced(its.values(), KEYS_A_STEP):
             for facts in some if not state.tenants[tenant].gone else ():

@@ -21,17 +21,18 @@ RETRY_S = ROOM_S = 1.0
 
 
 async def keep_facts(primary: Primary) -> None:
-    sheets = primary.facts.sheets
+    sheets, checkpoints = primary.facts.sheets, primary.facts.checkpoints
 
     async def tidy() -> None:
         await insist(primary.writable)
         await primary.follower.wait_until(lambda: primary.state.bundle.shared)
-        await _save_all(primary)
+        await primary.facts.save_facts()
+        await checkpoints.save_if_due()
         await sheets.tidy()
         await primary.facts.binding.hash_old_sheets()
         if primary.facts.binding.held.has_gap:
             await _fill_gap(primary)
-        await primary.facts.carbons.tidy(primary.facts.save_carbons)
+        await primary.facts.carbons.tidy(checkpoints.save)
         await sheets.sort()
 
     async def follow_bundle() -> None:
@@ -47,6 +48,7 @@ async def keep_facts(primary: Primary) -> None:
     await keep_up(
         primary.env,
         saving_facts=primary.facts.run,
+        checkpointing_facts=checkpoints.run,
         tidying_facts=settle_and_tidy,
         measuring_bundle=lambda: primary.facts.carbons.watch_room(ROOM_S),
         moving_facts=lambda: every(0.0, follow_bundle),
@@ -57,11 +59,13 @@ async def purge_facts(primary: Primary, erasures: dict[bytes, bytes], through: i
     """Once in each term, since a merge may have brought a subject by which more has died."""
     facts, pace = primary.facts, primary.env.pace
     if primary.state.bundle.shared and through > facts.purged_through:
-        await _save_all(primary)
+        await pace.run_purge(facts.carbons.begin_purge(erasures, through))
+        await facts.save_facts()
+        await facts.checkpoints.drop_keys(erasures)
         await pace.run_purge(facts.sheets.purge(erasures))
         if facts.binding.held.has_gap:
             facts.untidy.notify()
-        await pace.run_purge(facts.carbons.purge(erasures, through, facts.save_carbons))
+        await pace.run_purge(facts.carbons.purge(erasures, facts.checkpoints.save))
         await facts.binding.access.require_no_history(primary.replica.number)
         facts.purged_through = through
 
@@ -71,7 +75,7 @@ async def _settle_earlier_terms(primary: Primary) -> None:
     binding = primary.facts.binding
     await primary.writable()
     await primary.follower.wait_until(lambda: primary.state.bundle.shared)
-    await binding.claim()
+    await primary.facts.checkpoints.fold_earlier()
     for tenant in primary.replica.tenants():
         await _save_again(primary, tenant, deleted_after=binding.held.settled_term << TERM_SHIFT)
     await binding.change(lambda binder: replace(binder, settled_term=primary.term))
@@ -104,7 +108,7 @@ async def _forget_again(primary: Primary) -> None:
             forgotten = [fact for fact in facts[slice_.tenant] if is_forgotten(slice_, fact)]
             highest = watermark_of(slice_, FORGOTTEN_KEY)  # the id's next record gets a version above it
             primary.facts.note(slice_.tenant, [Fact(fact.key, Did.FORGET, highest) for fact in forgotten])
-        await _save_all(primary)
+        await primary.facts.save_facts()
 
 
 async def _save_again(primary: Primary, tenant: bytes, deleted_after: int | None = None) -> None:
@@ -125,11 +129,4 @@ async def _save_again(primary: Primary, tenant: bytes, deleted_after: int | None
         heads = filter(has_fact, map(slice_.catalog.heads.__getitem__, keys))
         items = (slice_.stored(head.key) if head.deleted else Item(head, None) for head in heads)
         primary.facts.note(tenant, [fact for item in items for fact in facts_of(item, slice_.catalog)])
-        await _save_all(primary)
-
-
-async def _save_all(primary: Primary) -> None:
-    """Also those for which no client waits."""
-    if noted := primary.facts.last_of():
-        await primary.committed()
-        await primary.facts.save(noted)
+        await primary.facts.save_facts()

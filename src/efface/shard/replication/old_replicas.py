@@ -46,16 +46,16 @@ async def _lacks_a_commit(replica: Replica, sheets: Sheets) -> bool:
     is_vouched_for = len(shard.trusted) > 1 and not shard.unmerged
     try:
         async with asyncio.timeout(LOOK_S if is_vouched_for else None):
-            seqnos, last_change = await sheets.last_commit()
+            commit = await sheets.last_commit()
     except (Unavailable, TimeoutError):
         if is_vouched_for:
             return False
         raise
     replica.require_open()
     held = {slice_.tenant: slice_.catalog.last_seqno for slice_ in replica.slices()}
-    if living := [key for key in seqnos if key in state.tenants and not state.tenants[key].gone]:
-        return any(held.get(key, 0) < seqnos[key] for key in living)
-    return any(own := replica.manifest.last_change) and max(own, replica.merged_through) < last_change
+    if living := [key for key in commit.seqnos if key in state.tenants and not state.tenants[key].gone]:
+        return any(held.get(key, 0) < commit.seqnos[key] for key in living)
+    return any(own := replica.manifest.last_change) and max(own, replica.merged_through) < commit.last_change
 
 
 async def _lacks_a_subject(slice_: Slice) -> bool:

@@ -1,13 +1,16 @@
 """The posts that have replaced an artifact, as the bundle's facts have them. Old folders may lack such a post."""
 
 from efface.base.tasks import paced, together
+from efface.bundle.entries import unfolded
 from efface.bundle.facts import PARALLEL, Binder, Did, Facts, read_binder, sheet_of
+from efface.bundle.recovery_log.reading import shard_entries
 from efface.bundle.sheets import facts_in, open_sheet
 from efface.bundle.tail import Bundle
 
 
 async def last_posts(bundle: Bundle, shard: int) -> dict[bytes, int]:
     """Their seqnos, by the artifacts' keys. The restore has already said if any facts are lost."""
+    entries = await shard_entries([bundle], shard)
     binder = (await read_binder(bundle, shard, bundle.store.get))[0] or Binder()
     posts = dict[bytes, int]()
 
@@ -19,7 +22,8 @@ async def last_posts(bundle: Bundle, shard: int) -> dict[bytes, int]:
         if (rows := open_sheet(key, binder.checked(key, await bundle.store.get(sheet_of(shard, key))))) is not None:
             note(facts_in(rows[rows["did"] == Did.REPLACE_ARTIFACT]))
 
-    note(binder.recent)
+    for facts in binder.recent, *(each.facts for each in (await unfolded(entries, binder)).changes):
+        note(facts)
     async for some in paced(binder.sheets, PARALLEL):
         await together(*map(read, some))
     return posts

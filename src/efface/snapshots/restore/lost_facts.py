@@ -1,7 +1,9 @@
 """Whether the bundle still has every deletion and first subject that it was given (bundle/facts.py)."""
 
 from efface.base.tasks import paced, together
+from efface.bundle.entries import unfolded
 from efface.bundle.facts import PARALLEL, Binder, binder_of, count_of, open_count, read_binder, sheet_of
+from efface.bundle.recovery_log.reading import shard_entries
 from efface.bundle.sheets import open_sheet
 from efface.bundle.tail import Bundle
 from efface.snapshots.restore.remains import Remains
@@ -28,6 +30,7 @@ async def _lack(bundle: Bundle, shard: int, needs_forgotten: bool) -> str:
         if open_sheet(key, binder.checked(key, await bundle.store.get(sheet_of(shard, key)))) is None:
             lost.add(key)
 
+    entries = await shard_entries([bundle], shard)
     count = open_count(bundle, shard, await bundle.store.get(count_of(shard)))
     if binder := await read():
         async for some in paced(binder.sheets, PARALLEL):
@@ -36,6 +39,8 @@ async def _lack(bundle: Bundle, shard: int, needs_forgotten: bool) -> str:
         return f"{binder_of(shard)} is missing or damaged"
     if binder.count < count:
         return f"{binder_of(shard)} is an old copy"
+    if not (await unfolded(entries, binder)).is_whole:
+        return "its recovery log lacks an entry, or has a damaged one"
     if lost := lost.intersection(binder.sheets):
         return f"{sheet_of(shard, min(lost))} is missing or damaged"
     return "its nodes had not saved all again" if binder.has_gap or (needs_forgotten and binder.lacks_forgotten) else ""

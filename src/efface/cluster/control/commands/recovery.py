@@ -45,13 +45,13 @@ class BundleAdopted(Base):
 
 
 class BinderKey(Base):
-    """The shard's primary will sign its binder with this key, whose private half is only in its memory."""
+    """The shard's primary signs its binder and entries with this key, whose private half is only in its memory."""
 
     since = 6
 
     shard: int
     key: bytes
-    found: bytes  # the key of the binder that the bundle has now. No key from before that one counts any more
+    found: bytes  # the key under which the binder last took in entries, if that is known. No earlier one counts
 
 
 class SetMirrors(Base):
@@ -64,6 +64,16 @@ class SetMirrors(Base):
     read: dict[str, str]
     is_settled: bool
     checkpointed: int
+
+
+class EntryKey(Base):
+    """The public key that the shard's entries in the recovery log are sealed to. Its binder has the private half."""
+
+    since = 6
+
+    shard: int
+    public: bytes
+    replaces: bytes  # or a proposal that lands late would bring back a key that the binder has dropped
 
 
 class RunsOn(Base):
@@ -146,6 +156,7 @@ RecoveryCommand = (
     | Bundled
     | BinderMade
     | BinderKey
+    | EntryKey
     | BundleAdopted
     | SetMirrors
     | RunsOn

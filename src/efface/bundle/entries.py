@@ -1,0 +1,98 @@
+"""What a shard puts into the recovery log after a commit, and before its reply: an *entry* (models/entries.py).
+
+The binder is the entries' checkpoint (facts.py). They are sealed to a key whose private half only the binder has, so a
+purge needs no mirror, and a write that lands late cannot be read. The control log has the public half, so a new primary
+needs no binder before it writes. Its signature keeps anybody else from using that.
+"""
+
+import contextlib
+import hashlib
+import struct
+from collections.abc import Container
+from itertools import groupby
+from typing import NamedTuple
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from msgspec import Struct
+
+from efface.base.tasks import paced
+from efface.bundle.envelopes import Envelope, open_envelope
+from efface.bundle.facts import Binder, Commit, Facts
+from efface.bundle.recovery_log.reading import Entries
+from efface.bundle.recovery_log.segments import Entry
+
+ENTRIES_A_STEP = 16
+
+_HEAD = struct.Struct("32s64s32s")  # the signer's public key, its signature, and the key that the rest is sealed to
+_PLACE = struct.Struct(">QQQ")  # a shard, a term and a number
+
+
+class Changes(Struct, array_like=True, frozen=True):
+    facts: Facts
+    commit: Commit | None
+    saved: int  # the term's entries through this number were durable when this one was sealed
+    rows: dict[bytes, bytes] = {}  # with `items`, as a carbon has them (carbons.py)
+    items: bytes = b""
+    is_whole: bool = True  # else some of its items may rely on those of the next
+
+
+class Unfolded(NamedTuple):
+    """The entries after a checkpoint."""
+
+    terms: list[list[Changes]]  # the oldest first
+    is_whole: bool
+
+    @property
+    def changes(self) -> list[Changes]:
+        return [each for term in self.terms for each in term]
+
+    def last_commit(self, binder: Binder) -> Commit:
+        commits = (each.commit for each in reversed(self.changes))
+        return next((each for each in commits if each and each.reloaded_at >= binder.reloaded_at), binder.commit)
+
+
+def _digest(place: tuple[int, int, int], recipient: bytes, sealed: bytes) -> bytes:
+    return b"entry" + _PLACE.pack(*place) + recipient + hashlib.sha256(sealed).digest()
+
+
+def seal_entry(place: tuple[int, int, int], changes: Changes, envelope: Envelope, key: Ed25519PrivateKey) -> bytes:
+    """`place` is its shard, term and number."""
+    sealed = envelope.seal("entry", changes)
+    signature = key.sign(_digest(place, envelope.recipient, sealed))
+    return _HEAD.pack(key.public_key().public_bytes_raw(), signature, envelope.recipient) + sealed
+
+
+def open_entry(entry: Entry, binder: Binder, signers: Container[bytes] | None = None) -> Changes | None:
+    """None if it is damaged, or its key is gone, or none of these has signed it."""
+    with contextlib.suppress(InvalidSignature, ValueError, struct.error):
+        (signer, signature, recipient), sealed = _HEAD.unpack_from(entry.sealed), entry.sealed[_HEAD.size :]
+        if (secret := binder.entry_keys.get(recipient)) and (signers is None or signer in signers):
+            digest = _digest((entry.shard, entry.term, entry.number), recipient, sealed)
+            Ed25519PublicKey.from_public_bytes(signer).verify(signature, digest)
+            return open_envelope(secret, "entry", sealed, Changes)
+    return None
+
+
+async def unfolded(found: Entries, binder: Binder, signers: Container[bytes] | None = None) -> Unfolded:
+    """The binder must have been read after the entries, or a checkpoint may have deleted some in between."""
+    terms, is_whole = list[list[Changes]](), found.is_whole
+    later = (entry for entry in found.entries if entry.stamp > binder.folded)
+    for term, entries in groupby(later, lambda entry: entry.stamp[:2]):
+        opened, numbers = dict[int, Changes](), set[int]()
+        async for some in paced(entries, ENTRIES_A_STEP):
+            numbers.update(entry.number for entry in some)
+            opened |= {entry.number: its for entry in some if (its := open_entry(entry, binder, signers))}
+        unbroken = binder.folded[2] if binder.folded[:2] == term else 0
+        while unbroken + 1 in opened:
+            unbroken += 1
+        is_intact = numbers == opened.keys() and all(each.saved <= unbroken for each in opened.values())
+        terms.append(_without_loose_items(opened, unbroken) if is_intact else list(opened.values()))
+        is_whole &= is_intact
+    return Unfolded(terms, is_whole)
+
+
+def _without_loose_items(opened: dict[int, Changes], unbroken: int) -> list[Changes]:
+    """Nobody was shown those, or told of them, and what they were made from may not have landed."""
+    last = max((number for number, each in opened.items() if each.is_whole and number <= unbroken), default=0)
+    return [each if number <= last else Changes(each.facts, each.commit, each.saved) for number, each in opened.items()]

@@ -1,0 +1,256 @@
+"""A shard's entries in the recovery log. Each flaw that models/entries.py catches has its case here."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from unittest.mock import AsyncMock, patch
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from efface.base.config.settings import ConfigError
+from efface.bundle.entries import Changes, seal_entry
+from efface.bundle.envelopes import Envelope
+from efface.bundle.facts import Did
+from efface.bundle.sealing import new_key
+from efface.bundle.stores.objects import ArchiveError
+from efface.cluster.recording.client import RecoveryLog
+from efface.shard.facts.access import Access
+from efface.shard.facts.carbons import ENTRY_ITEMS
+from efface.shard.facts.saving import Saving
+from efface.shard.facts.upkeep import TIDY_S
+from tests.set_up import need
+from tests.simulation import restoring
+from tests.simulation.archive import changes_in, entries_in
+from tests.simulation.plain import record
+from tests.simulation.redactions import CARD
+from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.test_after_give_ups import lose_and_give_up
+from tests.simulation.test_carbons import copied
+from tests.simulation.test_facts import checkpoint, facts_of, is_named, restored, sheets_of
+from tests.simulation.test_following import deletion, note, told
+from tests.simulation.test_signed_binders import a_deletion_of_each, binder_in, give_up_warns, lose_the_shard
+
+
+@contextlib.contextmanager
+def binders_away() -> Iterator[None]:
+    """As when the home is away and a mirror has the recovery log."""
+    away = AsyncMock(side_effect=ArchiveError("it is away"))
+    with patch.object(Access, "_ask", away), patch.object(RecoveryLog, "read", away):
+        yield
+
+
+async def begin(shop) -> str:
+    await shop.store(record("a", "secret"), record("b", "first"))
+    taken = await shop.snapshot()
+    await checkpoint(shop)
+    return taken
+
+
+def in_sizes(*sizes: int):
+    def make_test(script):
+        @pytest.mark.parametrize("nodes", sizes)
+        def test(nodes):
+            simulated(nodes=nodes)(script)()
+
+        return test
+
+    return make_test
+
+
+@in_sizes(1, 3, 7)
+async def test_a_write_costs_one_entry_and_nothing_else_in_the_bundle(shop):
+    await begin(shop)
+    with patch.object(Access, "_ask", autospec=True, side_effect=Access._ask) as ask:
+        for number in range(10):
+            await shop.store(record(f"r{number}", "text"))
+        await shop.store(deletion("a"))
+    assert len(entries_in(shop.world)) == 11 and not ask.call_count
+
+
+@simulated()
+async def test_writes_do_not_wait_for_each_others_entries(shop):
+    async def append_slowly(*arguments) -> None:
+        await asyncio.sleep(1)
+        await append(*arguments)
+
+    async def store(number: int) -> None:
+        await asyncio.sleep(number / 10)
+        await shop.store(record(f"r{number}", "text"))
+
+    await begin(shop)
+    append, clock = RecoveryLog.append, asyncio.get_running_loop().time
+    with patch.object(RecoveryLog, "append", append_slowly):
+        began = clock()
+        await asyncio.gather(*map(store, range(5)))
+    assert clock() - began < 1.9
+
+
+@in_sizes(3, 7)
+async def test_all_is_acknowledged_without_the_binder_across_failovers_and_a_restore_undoes_none(shop):
+    taken = await begin(shop)
+    with binders_away():
+        for minute in range(3):
+            await shop.store(record(f"hers {minute}", "text", who="ada"), record(f"gone {minute}", "secret"))
+            await shop.store(deletion(f"gone {minute}"), record("b", f"minute {minute}"))
+            await shop.store(*(record(f"many {minute} {number}", "text") for number in range(ENTRY_ITEMS + 1)))
+            await shop.fail_over(0)
+            await asyncio.sleep(TIDY_S)
+        await shop.store(deletion("a"))
+        restoring.destroy(shop.world)
+    await restored(shop, taken)
+    assert not await shop.found("secret")
+    assert await shop.text("b") == ("minute 2" if shop.world.shape.nodes == 7 else "first")
+    await shop.erase("ada")
+    assert set(await told(shop, *(record(f"hers {n}", "text", who="bob") for n in range(3)))) == {"erased"}
+
+
+@simulated(nodes=7)
+async def test_a_new_primary_without_the_binder_copies_what_its_predecessor_could_not(shop):
+    await begin(shop)
+    with binders_away():
+        with patch.object(RecoveryLog, "append", AsyncMock(side_effect=ArchiveError("it is away"))):
+            need(not await within(1, lambda: shop.is_stored(record("b", "second"))), "a write with no reply")
+            await shop.fail_over(0)
+        await reach("the write to show", lambda: shop.has_text("b", "second"))
+        await shop.store(note("made", "text", "b"))
+        lose_the_shard(shop)
+    await shop.give_up_first_shard()
+    assert await within(60, lambda: shop.has_text("b", "second")) and await shop.text("made") == "text"
+
+
+@simulated(nodes=7)
+async def test_a_large_batch_goes_straight_to_a_checkpoint(shop):
+    await begin(shop)
+    await shop.store(*(record(f"r{number}", CARD) for number in range(ENTRY_ITEMS)))
+    assert not any(changes.items for changes in changes_in(shop.world, 0, binder_in(shop)))
+    await lose_and_give_up(shop)
+    assert await shop.text("r0") == CARD
+
+
+@simulated()
+async def test_no_entry_is_recorded_before_its_commit(shop):
+    await begin(shop)
+    primary = shop.shards[0].primary
+    shop.cut(*((primary, other) for other in shop.shards[0].members if other != primary))
+    shop.world.spawn(shop.through(primary).is_stored(deletion("a")))
+    assert not await within(0.5, lambda: any(fact.did is Did.DELETE for fact in facts_of(shop)), 0.01)
+
+
+@simulated()
+async def test_an_entry_that_comes_after_the_next_primarys_checkpoint_is_not_acknowledged(shop):
+    async def hold_up(log, *entry) -> None:
+        held.append((log, *entry))
+        await asyncio.sleep(3600)
+
+    await begin(shop)
+    held = []
+    with patch.object(RecoveryLog, "append", hold_up):
+        writing = shop.world.spawn(shop.is_stored(record("new", "text", who="ada")))
+        await reach("an entry", lambda: held, 0.01)
+        writing.cancel()
+    _, shard, term, *entry = held[0]
+    await shop.fail_over(0)
+    await reach("a checkpoint", lambda: binder_in(shop).folded[1] > term)
+    outcome = []
+
+    async def append_both(log, *own) -> None:
+        outcome.extend(await asyncio.gather(append(log, shard, term, *entry), return_exceptions=True))
+        await append(log, *own)
+
+    append = RecoveryLog.append
+    with patch.object(RecoveryLog, "append", append_both):
+        await shop.store(deletion("a"))
+    assert outcome and None not in outcome
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@simulated(nodes=7)
+async def test_no_entry_can_be_read_after_its_purge_however_late_it_lands(shop, fails_over):
+    await begin(shop)
+    await shop.store(record("hers", CARD, who="ada"))
+    late = {name: data for name, data in shop.bundle.objects.items() if "/gate" not in name and "recovery-log" in name}
+    need(CARD.encode() in copied(shop) and is_named(shop, "ada"), "her entry")
+    if fails_over:
+        await shop.fail_over(0)
+    await shop.certificate(await shop.erase("ada"))
+    shop.bundle.objects.update(late)
+    assert CARD.encode() not in copied(shop) and not is_named(shop, "ada")
+
+
+@simulated()
+async def test_a_purge_that_concerns_no_entry_keeps_the_key(shop):
+    await begin(shop)
+    await shop.certificate(await shop.erase("of a"))
+    await shop.store(record("c", "text", who="bob"))
+    key, before = shop.world.etcd.state.bundle.entry_keys[0], sheets_of(shop)
+    await shop.certificate(await shop.erase("nobody"))
+    assert (shop.world.etcd.state.bundle.entry_keys[0], sheets_of(shop)) == (key, before)
+    await shop.certificate(await shop.erase("bob"))
+    assert key not in binder_in(shop).entry_keys and not is_named(shop, "bob")
+
+
+@simulated(nodes=7)
+async def test_a_give_up_believes_no_entry_that_its_primary_has_not_signed(shop):
+    async def append_another(log, shard, term, number, sealed) -> None:
+        key, envelope = Ed25519PrivateKey.from_private_bytes(new_key()), Envelope(state.bundle.entry_keys[0])
+        await append(
+            log, shard, term, number, seal_entry((shard, term, number), Changes(facts, None, 0), envelope, key)
+        )
+
+    await begin(shop)
+    append, facts, state = RecoveryLog.append, a_deletion_of_each(shop), shop.world.etcd.state
+    with patch.object(RecoveryLog, "append", append_another):
+        await shop.store(record("c", "text"))
+    lose_the_shard(shop)
+    has_warned = await give_up_warns(shop, "has lost facts")
+    assert await within(60, lambda: shop.has_text("b", "first")) and has_warned
+
+
+async def lose_an_entry(shop) -> str:
+    taken = await begin(shop)
+    with patch.object(RecoveryLog, "append", AsyncMock()):
+        await shop.store(deletion("a"))
+    await shop.store(record("c", "text"))
+    return taken
+
+
+@simulated()
+async def test_a_restore_needs_the_operators_word_for_an_entry_that_is_lost(shop):
+    taken = await lose_an_entry(shop)
+    with pytest.raises(ConfigError, match="lacks an entry"):
+        await shop.restore(taken)
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+@simulated()
+async def test_the_nodes_make_up_for_an_entry_that_is_lost(shop, fails_over):
+    taken = await lose_an_entry(shop)
+    if fails_over:
+        await shop.fail_over(0)
+    await asyncio.sleep(TIDY_S + 5)
+    await restored(shop, taken)
+    assert not await shop.found("secret")
+
+
+@simulated(nodes=7)
+async def test_a_give_up_takes_no_item_from_an_entry_that_has_overtaken_a_missing_one(shop):
+    async def drop_the_first(log, shard, term, number, sealed) -> None:
+        numbers.append(number)
+        await (asyncio.sleep(3600) if number == numbers[0] else append(log, shard, term, number, sealed))
+
+    await begin(shop)
+    await shop.store(note("made", "old", "b"))
+    append, numbers = RecoveryLog.append, []
+    with patch.object(RecoveryLog, "append", drop_the_first), patch.object(Saving, "cut", side_effect=ArchiveError("")):
+        writes = [shop.world.spawn(shop.is_stored(record("source", "text")))]
+        await reach("its entry", lambda: numbers, 0.01)
+        writes.append(shop.world.spawn(shop.is_stored(note("made", "new", "source"))))
+        await reach("the next entry", lambda: len(numbers) > 1, 0.01)
+        await asyncio.sleep(0.5)
+        need(not any(write.done() and write.result() for write in writes), "no acknowledgement")
+        lose_the_shard(shop)
+        for write in writes:
+            write.cancel()
+    assert not await give_up_warns(shop, "has lost facts")
+    assert await shop.text("made") == "old"
