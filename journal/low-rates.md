@@ -45,6 +45,14 @@ Gathering had a price. When one node went from 670 to 16,000 searches a second, 
 searches are still spread, it was 22 and 26. The lone process spread them only at its next look, up to 200 ms later. Now it counts arrivals over
 20 ms, and spreads them at once if they would fill it. Its own busy share over so short a time would mistake every stall for a rise.
 
+| That rise, in alternating runs | p99, ms |
+| --- | --- |
+| Gathered, and waiting for the next look | 199, 168, 389 |
+| Gathered, and counting arrivals | 88, 43, 30 |
+| Never gathered | 43, 41, 42 |
+
+Six more runs, of the last two kinds, fell in a time when the processes got half a core each. All shed load, with a p99 of 122 to 395 ms.
+
 ## Idle processes
 
 An idle serving process woke 15 times a second, for 4.4 ms. Its readiness probe now runs once a second while all is well, its timers
@@ -52,7 +60,7 @@ share ticks, and it reads its siblings' loads only when it has something to give
 
 ## What stands in the way
 
-Of about 210 µs, a witness in an otherwise idle process takes 20, other idle time 15, and the asker's side of the round about 35. Four fifths of that last is
+With all of this, three last runs gave 248, 223 and 249 µs, at a p99 under 20 ms. Of about 210 µs in the profiled run, a witness in an otherwise idle process takes 20, other idle time 15, and the asker's side of the round about 35. Four fifths of that last is
 the one `send`, which wakes another core of a virtual machine. The rest is the usual path, on cold caches.
 
 | Option, not built | Why not |
