@@ -9,10 +9,13 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.bells import Bells
+from efface.base.errors import Refused
+from efface.base.tasks import Signal
 from efface.bundle.recovery_log.gate import FOLDER
 from efface.bundle.tail import TAIL
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog
+from efface.server import erasing
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
 from tests.simulation.scripted import simulated
@@ -148,3 +151,24 @@ async def test_blocked_waits_for_one_write_to_each_place_at_the_same_time_and_no
     with slowly(shop.bundle), slowly(shop.archive):
         assert 0.1 < await timed(shop, "ada") < 0.15
     assert [sum(name.startswith(FOLDER) for name in names) for names in written.values()] == [1, 1]
+
+
+@simulated(**SHAPE)
+async def test_an_entry_wakes_no_task_whose_condition_it_leaves_false(shop):
+    await shop.store(record("b", "text"))
+    await asyncio.sleep(2)
+    with mock.patch.object(Signal, "wait", autospec=True, side_effect=Signal.wait) as wait:
+        began_s = shop.world.loop.now_s
+        await burst(shop, 200)
+    waits = Counter(call.kwargs["only_if"] for call in wait.call_args_list if "only_if" in call.kwargs)
+    assert 0 < max(waits.values()) <= shop.world.loop.now_s - began_s + 2
+
+
+@simulated(nodes=1)
+async def test_a_case_s_reference_is_parsed_once_and_still_checked_against_each_target(shop):
+    with mock.patch.object(erasing, "ReferenceText", wraps=erasing.ReferenceText) as parsed:
+        for person in "ada", "ben":
+            await shop.ask("erase", s.Erase([s.Target(person)], reference="case of dorothea"))
+        with pytest.raises(Refused, match="holds the id"):
+            await shop.ask("erase", s.Erase([s.Target("dorothea")], reference="case of dorothea"))
+    assert parsed.call_count == 1

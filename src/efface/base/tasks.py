@@ -37,16 +37,18 @@ class Signal:
     """Wakes everyone who waits. They look again at whatever they were waiting for."""
 
     def __init__(self) -> None:
-        self._waiters: dict[asyncio.Future[None], None] = {}
+        self._waiters: dict[asyncio.Future[None], Callable[[], object] | None] = {}
 
     def notify(self) -> None:
-        for waiter in self._waiters:
-            _wake(waiter)
+        for waiter, only_if in self._waiters.items():
+            if only_if is None or _may_hold(only_if):
+                _wake(waiter)
 
-    async def wait(self, timeout_s: float | None = None) -> None:
+    async def wait(self, timeout_s: float | None = None, only_if: Callable[[], object] | None = None) -> None:
+        """`only_if` is asked by `notify` itself, which is far cheaper than waking a task to ask."""
         loop = asyncio.get_running_loop()
         waiter = loop.create_future()
-        self._waiters[waiter] = None
+        self._waiters[waiter] = only_if
         timer = None if timeout_s is None else loop.call_later(timeout_s, _wake, waiter)
         try:
             await waiter
@@ -96,6 +98,13 @@ class Condition(Signal):
             if holds():
                 return
         raise Unavailable(otherwise)
+
+
+def _may_hold(holds: Callable[[], object]) -> bool:
+    try:
+        return bool(holds())
+    except Exception:  # it is the waiter's, which meets it when it asks again
+        return True
 
 
 def _wake(waiter: asyncio.Future[None]) -> None:

@@ -276,8 +276,9 @@ class Ledger:
             case _:
                 return
         self._complete(entry, list(tally.open))
-        proven = self.proven_through
-        tally.departures = [departure for departure in tally.departures if departure.through > proven]
+        if tally.departures:
+            proven = self.proven_through
+            tally.departures = [departure for departure in tally.departures if departure.through > proven]
 
     def _begin_exact_counts(self) -> None:
         """No replica was a witness of the erasures that an earlier release has left open, or has vouched for any.
@@ -388,10 +389,9 @@ class Ledger:
             _note_undercounted(chain(*self.tally.open.values()), undercounted)
             if self.outside.holds_any:
                 self.tally.undercounted |= undercounted
-        for batches in self.tally.open.values() if after < through else ():
-            for batch in batches:
-                if command.shard in batch.uncounted and after < batch.position <= through:
-                    batch.uncounted = tuple(shard for shard in batch.uncounted if shard != command.shard)
+        own, batches = command.shard, chain.from_iterable(self.tally.open.values()) if after < through else ()
+        for batch in [batch for batch in batches if own in batch.uncounted and after < batch.position <= through]:
+            batch.uncounted = tuple(shard for shard in batch.uncounted if shard != own)
 
     def _sum_up(self, proven: Proven) -> None:
         """Copies count only where their custodian has signed. Counts that come later change no certificate."""

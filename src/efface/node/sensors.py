@@ -73,9 +73,18 @@ class RealSensors(Sensors):
         return file
 
 
+def _read_short(path: str) -> bytes:
+    """In three system calls, where a file object makes seven."""
+    fd = os.open(path, os.O_RDONLY)
+    try:
+        return os.read(fd, _PAGE_BYTES)
+    finally:
+        os.close(fd)
+
+
 def _totals_of(pid: str) -> Totals:
     """The work of all its threads, and the waits of the main one."""
     cpu_clock = ~int(pid) << 3 | 2  # what clock_getcpuclockid(3) returns, which Python lacks
-    wait_ns = Path(f"/proc/{pid}/schedstat").read_bytes().split()[1]
-    io = dict(line.split(b": ") for line in Path(f"/proc/{pid}/io").read_bytes().splitlines())
+    wait_ns = _read_short(f"/proc/{pid}/schedstat").split()[1]
+    io = dict(line.split(b": ") for line in _read_short(f"/proc/{pid}/io").splitlines())
     return Totals(time.clock_gettime(cpu_clock), int(wait_ns) / 1e9, int(io[b"write_bytes"]), int(io[b"wchar"]))

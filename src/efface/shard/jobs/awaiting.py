@@ -7,6 +7,7 @@ import asyncio
 from collections import deque
 
 from efface.base.errors import Unavailable
+from efface.base.tasks import now_s
 from efface.shard.jobs import changes, deleting, states
 from efface.shard.jobs.fates import Fate, Fates
 from efface.shard.jobs.reparenting import reparent
@@ -14,6 +15,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.parents import awaited_by
 
+CALM_LOOK_S = 10.0  # between looks through all slices, in a cluster that has lost nothing
 ARTIFACTS_A_TURN = 32  # the records may never come, so the work is bounded
 
 
@@ -22,11 +24,13 @@ class Awaiting:
 
     def __init__(self, primary: Primary) -> None:
         self._primary, self._due = primary, deque[tuple[bytes, bytes]]()
+        self._next_look_s = 0.0
 
     async def look_at_some(self) -> None:
         primary, due = self._primary, self._due
-        if not due:
+        if not due and now_s() >= self._next_look_s:
             due.extend((each.tenant, key) for each in primary.replica.slices() for key in each.catalog.awaiting)
+            self._next_look_s = 0.0 if due or primary.state.losses.latest_at else now_s() + CALM_LOOK_S
         for _ in range(min(len(due), ARTIFACTS_A_TURN)):
             tenant, key = due.popleft()
             await primary.writable()
