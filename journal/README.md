@@ -28,6 +28,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Purging in batches](purge-batching.md)
 - [A cheaper purge](cheap-purges.md)
 - [One scheduler for background work](scheduler.md)
+- [What a burst costs outside the stores](outside-the-stores.md)
 - [One person, many spellings](spellings.md)
 - [Saying only what is true about an erasure](reports.md)
 - [Subjects and erased ids after a restore](restored-lineage.md)

@@ -49,4 +49,33 @@ Reading a parent's body without its slot came after that run, and was not measur
 ## What is left
 
 The roofline is about 0.6 ms a summary. With the parents opened, the profile is flat. A quarter of the stores' time is `Slice.admit`, for the stub and for the result on each
-replica: words and tags 10%, lineage 4% and the door 4%. Leasing is 12%. An outside worker's lease still asks each shard of a spread tenant once for each job.
+replica: words and tags 10%, lineage 4% and the door 4%. Leasing is 12%.
+
+## A second pass
+
+After the rebuild was moved before the purge, it was still the stores' largest part of a burst: 6.1 of 15.9 CPU-seconds, at an eighth of the
+reference size on four crowded cores. That is 4.3 ms for each of 1,430 summaries.
+
+| Step | CPU-s |
+| --- | --- |
+| Reading the parents | 2.1 |
+| Judging and storing the result on the primary | 1.2 |
+| Storing it on both backups | 0.9 |
+| Leasing | 0.9 |
+| The simulated worker | 0.5 |
+| Showing it on all three | 0.4 |
+
+**A wrong guess: the backups work each result out again.** They did that for stubs, which the new order has removed. A result's words, tags and codes
+travel with it, and its lineage is in its head. A backup's 0.3 ms are the door, its own files and its own graph of lineages, which no other node can prepare for it.
+`test_a_result_is_prepared_once_and_backups_only_pass_it_through_the_door` now pins that.
+
+- **Parents are read in batches:** one look-up of their places, and one loop over their frames. If a probe of four frames misses the page cache, a thread fetches the step's frames first.
+  The loop used to wait for each.
+- **A slice with no more builds gives up its opened records** when the next needs memory, and the budget is four times as large while the node's memory could double.
+  The largest reference tenant needs 160 MB. This was reasoned from the sizes, and not timed.
+- **Parents are checked by counting their living numbers,** with no list of keys.
+- **An outside worker's builds are leased together,** as the simulated workers' are. 32 builds of a tenant on two shards make 2 calls to the other shard, where they made 32.
+  The first job of a reply goes alone, and its size says how many more fit. If a batch passes the limits of one job, all but its first are put back.
+
+**The roofline of a parent** with four chunks of 384 dimensions, in a loop with warm caches: 2.8 µs to read, 4.6 for four calls of the cipher, 2.9 to decode and 2.5 to make the input.
+That is 6.4 CPU-seconds for the reference's 500,000 records. The index cannot stand in for the files, since its vectors are rounded, and a loop in C would still have to call the cipher through Python.

@@ -16,8 +16,8 @@
   The node may have 2 there when idle, and 0.5 under full load. So no rate has to be known: a slow disk gets fewer bytes by itself.
   A wait counts only as far as the call's bytes would explain it at 16 MB/s, so small syncs still run side by side, and no purge falls below 8 MB/s for this cap.
   `getrusage` gives the bytes of the thread, so callers declare nothing, and reads from the page cache are free.
-- **Classes.** Large writes, purges, rebuilds and maintenance have the weights 8, 4, 3 and 1. They share the loop by the CPU that each has had, and a process claims
-  the node's allowance with the weight of its highest class. Small writes stay outside, and all four give way to them. Large writes never rest.
+- **Classes.** Large requests (writes, previews, and the hiding of a very large person), purges, rebuilds and maintenance have the weights 8, 4, 3 and 1. They share the loop by the CPU that each has had, and a process claims
+  the node's allowance with the weight of its highest class. Small writes stay outside, and all four give way to them. Large requests never rest.
 
 ## Measurements
 

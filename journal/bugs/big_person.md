@@ -25,4 +25,6 @@
 - **Tests.** `tests/simulation/test_large_erasures.py`. The simulation's schedules also ran with one record to a step, and pauses between.
 - **Cost.** With 500,000 records, three nodes on four cores, one run: the tenant's first search takes 6.3 s, and a neighbour's
   slowest write 0.5 s. The gate reads one more shared number. [Two at once](third_tenant_refused.md) shut the gate for all, at first.
+- **It came back** at 0.3.0, with neighbours' writes over 750 ms. The steps of hiding, of previews and of pages ran outside the scheduler, so a write met one in each of its turns.
+  They now give way to small writes, as large writes do ([scheduler.md](../scheduler.md)).
 - **Left.** One native call still lists the person's keys, at the erasure and a few times in its purge.

@@ -36,6 +36,26 @@ async def test_no_step_of_an_erasure_grows_with_the_person(shop):
     assert steps[1] < 4 * steps[0], steps
 
 
+@simulated(nodes=1)
+async def test_the_steps_give_way_to_another_tenant_s_small_write(shop, monkeypatch):
+    hide_some, beside_a_write, writes = Slice.hide_some, [], []
+
+    def hide_and_begin_a_write(slice_):
+        beside_a_write.append(slice_.context.env.pace._gives_way())
+        hide_some(slice_)
+        if not writes:
+            writes.append(pace := slice_.context.env.pace.giving_way())
+            pace.__enter__()
+            asyncio.get_running_loop().call_later(0.01, pace.__exit__, None, None, None)
+
+    monkeypatch.setattr("efface.engine.slice.HIDDEN_AT_ONCE", 2)
+    monkeypatch.setattr("efface.engine.slice.STEP_HIDDEN", 2)
+    monkeypatch.setattr(Slice, "hide_some", hide_and_begin_a_write)
+    await begin_erasure(shop)
+    await shop.found("canary")
+    assert len(beside_a_write) > 3 and not any(beside_a_write)
+
+
 @pytest.fixture
 def held(monkeypatch):
     """While the list is not empty, no erasure gets past its first two records. Its steps then take time."""

@@ -51,7 +51,7 @@ class Priority(IntEnum):
     MAINTENANCE = 1
     REBUILD = 3
     PURGE = 4
-    BULK = 8  # clients' large writes, which have no cap
+    BULK = 8  # clients' large requests, which have no cap
 
 
 class _Running(NamedTuple):
@@ -209,7 +209,7 @@ class Pace:
         return await self._drive(work, _Running(self, priority))
 
     async def run_bulk(self, work: Coroutine[Any, Any, T]) -> T:
-        """For a client's large write. It takes turns and gives way as the rest does, but never rests."""
+        """For a large request, such as a write or a preview. It takes turns and gives way, but never rests."""
         return await self.run(work, Priority.BULK)
 
     async def run_purge(self, work: Coroutine[Any, Any, T]) -> T:
