@@ -7,6 +7,8 @@ import pytest
 from efface.engine.cost import parsing_us
 from efface.engine.traces import Traces
 from efface.shard import calls
+from efface.shard.replica import Replica
+from efface.shard.replication.primary import Primary
 from tests.fakes.disk import MemoryDisk
 from tests.simulation.loop import current
 from tests.simulation.plain import record
@@ -52,3 +54,17 @@ async def test_a_small_write_is_parsed_once_and_takes_each_replica_one_thread_ca
     await shop.store(record("old", "text"))
     work = await work_of(shop, monkeypatch, *(record(name, "other words") for name in names))
     assert work == {"thread calls": 3, "syncs": 6, "messages": messages, "parses": len(names), "estimates": estimates}
+
+
+@simulated(builtin_workers=False)
+async def test_a_write_is_resumed_once_for_its_commit_and_a_confirmation_takes_no_task(shop):
+    def note_call(frame):
+        resumed[frame.f_code] += 1
+        return False
+
+    shop, resumed = shop.through("n1"), Counter()
+    await shop.store(record("old", "text"))
+    await calls_by_step(shop.world, shop.store(record("old", "other words")), note_call)
+    assert resumed[Primary.committed.__code__] == 2  # as it begins, and as it ends
+    assert resumed[Replica.confirm.__code__] == 2  # once on each backup
+    assert not resumed[Replica._confirm_in_steps.__code__]
