@@ -86,3 +86,15 @@ async def test_old_slots_are_sealed_wherever_the_power_is_cut(seed, monkeypatch)
         if not was_cut:
             break
     assert changes > 2
+
+
+@pytest.mark.parametrize("key", [KEY, None], ids=["sealed", "plain"])
+@pytest.mark.parametrize("subjects", [33, 34, 1001])
+def test_many_subjects_are_packed_as_few_are(monkeypatch, key, subjects):
+    head, sealing = record(1, subjects=subjects).head, Cipher(key, random.Random(0).randbytes)
+    packed = layout.pack_slots(head, layout.HAS_BODY, 4096, 100, sealing)
+    monkeypatch.setattr(layout, "_FEW_SUBJECTS", subjects)
+    assert packed == layout.pack_slots(head, layout.HAS_BODY, 4096, 100, sealing)
+    opened = layout.opened(packed, sealing)
+    assert layout.further_subjects(opened, subjects) == head.subjects[16:]
+    assert layout.further_subjects(opened[: -layout.SLOT_BYTES], subjects) is None

@@ -21,13 +21,13 @@ from efface.engine.storage.layout import (
     DELETED,
     IN_SLOT,
     INDEXED,
-    MORE_SUBJECTS,
     OFFSET_BITS,
     PURGED,
     SEALED,
     SLOT,
     SLOT_BYTES,
     VERSION_BITS,
+    further_subjects,
     is_sound,
     opened,
     slots_needed,
@@ -240,7 +240,6 @@ def _open_blocks(frame: bytes, cipher: Cipher, key: bytes, locator: int = 0) -> 
 
 
 def _all_subjects(slots: bytes, first: bytes, count: int) -> bytes:
-    more = [SLOT.unpack_from(slots, at) for at in range(SLOT_BYTES, len(slots), SLOT_BYTES)]
-    if len(more) != slots_needed(count) - 1 or any(kind != MORE_SUBJECTS for *_, kind, _ in more):
+    if (more := further_subjects(slots, count)) is None:
         raise Corrupt("a slot of further subjects is missing")
-    return (first + b"".join(one + other for one, other, *_ in more))[: count * DIGEST_BYTES]
+    return first + more

@@ -35,6 +35,7 @@ DIGESTS_A_SLOT = SLOT_BYTES // DIGEST_BYTES
 OFFSET_BITS = 29
 MAX_FILE_BYTES = 1 << OFFSET_BITS
 MAX_SUBJECTS = 0xFFFF
+_FEW_SUBJECTS = 32  # are packed sooner without numpy
 
 # A segment's id is a rising serial and the logarithm of its table's length, so a bad header loses nothing.
 _CAPACITY_BITS = 4
@@ -146,9 +147,21 @@ def pack_slots(head: Head, flags: int, offset: int, length: int, cipher: Cipher)
     first = SLOT.pack(head.key, subjects, head.number, head.seqno, offset, length, count, head.kind, flags)
     if count < 2:
         return _finished(first, cipher)
+    if count > _FEW_SUBJECTS:
+        slots, rest = np.zeros(count // 2, SLOT_FIELDS), subjects[DIGEST_BYTES:].ljust(count // 2 * 32, b"\0")
+        slots.view("V32")[::2], slots["kind"] = np.frombuffer(rest, "V32"), MORE_SUBJECTS
+        return _finished(first, cipher) + pack_table(slots, cipher)
     pairs = ((subjects[at : at + 16], subjects[at + 16 : at + 32]) for at in range(16, len(subjects), 32))
     more = (SLOT.pack(*pair, 0, 0, 0, 0, 0, MORE_SUBJECTS, 0) for pair in pairs)
     return b"".join(_finished(fields, cipher) for fields in (first, *more))
+
+
+def further_subjects(slots: bytes, count: int) -> bytes | None:
+    """From the opened slots of an item with so many subjects, all but the first. None if a slot is missing."""
+    if slots[SLOT_BYTES + _KIND_AT :: SLOT_BYTES] != bytes([MORE_SUBJECTS]) * (slots_needed(count) - 1):
+        return None
+    pairs = [slots[at : at + 2 * DIGEST_BYTES] for at in range(SLOT_BYTES, len(slots), SLOT_BYTES)]
+    return b"".join(pairs)[: (count - 1) * DIGEST_BYTES]
 
 
 def fit_in_slots(stubs: Heads) -> Mask:

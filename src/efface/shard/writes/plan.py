@@ -70,6 +70,7 @@ class Plan:
         self._given: dict[bytes, list[Item]] = {}  # by record
         for item, _ in drafts:
             self._given.setdefault(item.head.key, []).append(item)
+        self._known = dict(zip(self._given, map(catalog.heads.get, self._given), strict=True))
         self._copies, self._is_dry = {} if supposed is None else supposed, supposed is not None
         self._redactors = {item.head.key: terms.redact.by for item, terms in drafts if terms.redact}
         self._halves: dict[bytes, Item] = {}  # the first ones, of stored records that gain subjects
@@ -190,7 +191,7 @@ class Plan:
         terms, head = sent.terms, sent.item.head
         if self._tenant.writer_of(head.key) != self.slice.shard:
             return None
-        known, is_covered = self.slice.catalog.heads.get(head.key), self._erased and covers(self._erased, head)
+        known, is_covered = self._known[head.key], self._erased and covers(self._erased, head)
         if head.key in self._erased or (known and self.slice.is_erased(known)):
             if terms.register and not known:
                 self.unregistered.append(head)
