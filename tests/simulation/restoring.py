@@ -11,6 +11,7 @@ from typing import Any, BinaryIO
 from unittest.mock import AsyncMock, patch
 
 from efface.base.tasks import insist
+from efface.bundle.recovery_log.gate import GATE
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.snapshots.folders.inputs import Folder, Inputs
@@ -129,7 +130,10 @@ async def run_command(
         "_plant": plant,
     }
     silence = patch.object(liveness, "_answers", AsyncMock(return_value=False))
-    source = real.Source(*places, world.recovery_key, snapshot, logs, folders, is_trusted=world.trusts_backups)
+    mirrors = [place for place in world.config.settings.mirrors if GATE in world.stores[place].objects]
+    source = real.Source(
+        *places, world.recovery_key, snapshot, logs, folders, is_trusted=world.trusts_backups, mirrors=mirrors
+    )
     with tempfile.TemporaryDirectory() as root, patch.multiple(real, **stand_ins), at_once(), silence:
         await real.restore(Path(root), [], {}, source, "take over")
     return planted[0]

@@ -27,6 +27,7 @@ from tests.simulation.faults import Faults
 from tests.simulation.following import Source
 from tests.simulation.inspection import note_splits
 from tests.simulation.loop import Violation, VirtualLoop, current
+from tests.simulation.mirror_faults import unsettled, upset_mirrors
 from tests.simulation.outside import OutsideLoad
 from tests.simulation.settling import RECOVERY_S, settle, unwhole
 from tests.simulation.shrinking import TINY, shrink
@@ -72,6 +73,7 @@ def shape_of(seed: int) -> Shape:
         deleted_keep_s=choose((604_800.0, 2.0)),
         local_bundle=choose((False, False, True)),
         sends_recent=choose((False, True)),
+        bundle_mirrors=choose(("", "", "", "/mirror", "s3://bucket/second", "/mirror,s3://bucket/second")),
     )
 
 
@@ -83,11 +85,12 @@ async def faults_then_calm(clients: Clients) -> None:
     outside = [await OutsideLoad(clients).open()] if clients.world.seed % OUTSIDE_EVERY == 1 else []
     for _ in range(clients.world.random.choice((1, 1, 2))):
         others = (each.run(FAULT_PHASE_S) for each in (faults, source, *outside))
-        await asyncio.gather(workload.run(FAULT_PHASE_S + 2), *others)
+        await asyncio.gather(workload.run(FAULT_PHASE_S + 2), upset_mirrors(clients.world, FAULT_PHASE_S), *others)
         await workload.finish()
         await settle(clients, workload.recipes, RECOVERY_S)
         await await_refresh(clients)
     if clients.world.random.random() < DISASTERS:
+        await clients.world.until(lambda: unsettled(clients.world), RECOVERY_S)
         adopt_places(clients.world)
         await asyncio.gather(Disasters(clients, workload).run(), *(each.run(2 * FAULT_PHASE_S) for each in outside))
         await settle(clients, workload.recipes, RECOVERY_S)

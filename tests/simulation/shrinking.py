@@ -31,6 +31,8 @@ WITH_ANY = {
     "LEAST_PARSED_RECORDS": 1,
     "LOOSE_ROWS": 2,
     "ROWS_A_BLOCK": 16,
+    "COLLECT_S": 1.0,
+    "MIRROR_AWAY_S": 3.0,
 }
 
 

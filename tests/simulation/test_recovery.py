@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from functools import partial
 from unittest.mock import AsyncMock, patch
 
@@ -20,13 +21,14 @@ from efface.bundle import backups, succession
 from efface.bundle.tail import TAIL, Bundle
 from efface.cluster.bundling import provenance
 from efface.cluster.control import commands as c
-from efface.cluster.recovery import SECEDED
+from efface.cluster.recovery import SECEDED, Recover
 from tests.fakes.control_store import MemoryControlStore
 from tests.simulation import inspection
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import bundle_away, bundle_store, copy_of_bundle, do_without
 from tests.simulation.etcd import OUTSIDE
 from tests.simulation.faults import Faults
+from tests.simulation.mirror_faults import place_away, unsettled
 from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import NEVER_S, TENANT, delay, is_a, leave_for_good, scenario, write
 from tests.simulation.schedule import simulate
@@ -433,3 +435,31 @@ def test_no_recovery_makes_a_backup_look_like_the_original(is_in_place):
             world.machines[name].start()
 
     run()
+
+
+@scenario(**SHAPE, bundle_mirrors="/mirror")
+async def test_a_recovery_needs_the_mirror_and_keeps_what_the_voters_acknowledged_there(clients):
+    world, (kept, _) = clients.world, await history(clients)
+    doomed = await write(clients, 0)
+    await world.until(lambda: unsettled(world), 120)
+    with without_bundle(world, OLD_SIDE), Faults(clients).cut(apart(OLD_SIDE)):
+        await clients.erase(doomed, "n1")
+        with place_away(world, "/mirror", "n7"), pytest.raises(Unavailable, match="mirror"):
+            log = world.machines["n7"].ends[Address("n7", "log")]
+            await world.loop.start(log.process, log.handlers[Recover](Recover()))
+        await recover(clients)
+        assert not await attempt(clients.erase(clients.history.word("u", TENANT), "n1"))
+    await world.until(lambda: unwhole(world) or unsettled(world), 240)
+    assert await clients.get_record(kept) and not await clients.get_record(doomed)
+    assert any(
+        isinstance(each, c.Erase) and each.digests == digest_of(world, doomed) for each in before_recovery(world)
+    )
+
+
+def digest_of(world, record):
+    return world.digests.of(world.digests.tenant(TENANT), "record", record)
+
+
+def before_recovery(world):
+    commands = (each for raw in world.etcd.entries.raw for each in c.decode(raw).commands)
+    return itertools.takewhile(lambda each: not isinstance(each, c.Recovered), commands)

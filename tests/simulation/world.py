@@ -47,6 +47,7 @@ class Shape:
     sends_recent: bool = False  # its clients send `Efface-Recent`
     apart: bool = False  # each node has a host of its own
     bundle_lease_s: float = 900.0
+    bundle_mirrors: str = ""
     etcd_endpoints: list[str] = field(default_factory=list)  # any makes etcd an outside one
     builtin_workers: bool = True
     evict_after_s: float = 3600.0
@@ -77,6 +78,7 @@ class World:
         self.digests = Digests(self.config.audit_key)
         places = self.config.settings.snapshot_dir, self.config.settings.bundle_path
         self.stores = {place: SlowStore(place, self.random, shape.local_bundle) for place in places}
+        self.stores |= {place: SlowStore(place, self.random) for place in self.config.settings.mirrors}
         self.secrets: dict[str, bytes] = {}
         self.trusts_backups = False  # the operator's word to the restores that follow
         self.inherited_secret: bytes | None = None  # of the archive of a cluster that this one was restored from

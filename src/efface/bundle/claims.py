@@ -1,9 +1,10 @@
-"""One look for a restore's claim, as cheap as it can be made. Both ways give the generation that the bundle shows."""
+"""One look for a restore's claim, as cheap as it can be made. Each way gives the generation that the bundle shows."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import cache
 
 from efface.base.config.settings import NodeConfig
+from efface.bundle.recovery_log.mirrors import generation_in
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, Stored
 from efface.bundle.succession import follow_moves
 from efface.bundle.tail import TAIL, Bundle, Tail
@@ -32,6 +33,11 @@ class ClaimReader:
             return None
         tail = self._peeked[1]
         return tail.generation if tail.origin == origin and not tail.moved_to else None
+
+    async def read_mirrors(self, places: Mapping[str, str], origin: str, generation: int, timeout_s: float) -> int:
+        """In the place of a bundle that does not answer. They are given by their marks."""
+        mirrors = {mark: self._bundle_in(place) for mark, place in places.items()}
+        return await generation_in(mirrors, origin, generation, timeout_s)
 
     async def read(self, place: str, origin: str) -> int:
         """A conditional read. Raises ArchiveError if the bundle is not there."""

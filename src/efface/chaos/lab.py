@@ -15,6 +15,7 @@ from typing import Any, Self
 
 import psutil
 
+from efface.base.config.settings import parse_settings
 from efface.chaos import disks, sandbox, sicknesses
 from efface.chaos.disks import Disk
 from efface.chaos.sandbox import Sandbox
@@ -67,7 +68,12 @@ class Lab:
             self.settings = self._node_toml(0)["settings"]
             self._snapshots, self.bundle = (self._place(name) for name in _PLACES)
             if "://" in self.settings["snapshot_dir"] + self.settings["bundle_path"]:
-                self.lacks["folders"] = "needs the snapshots and the bundle in folders"
+                self.lacks["folders"] = self.lacks["one folder"] = "needs the snapshots and the bundle in folders"
+            self.mirrors = parse_settings({"bundle_mirrors": self.settings.get("bundle_mirrors", "")}).mirrors
+            if self.mirrors:
+                self.lacks.setdefault("one folder", "needs a cluster with no mirror")
+            if not self.mirrors or "folders" in self.lacks or "://" in "".join(self.mirrors):
+                self.lacks["mirror"] = "needs --set bundle_mirrors=FOLDER, and the other places in folders"
             self._start_first()
             self._undo = self._undo.pop_all()
         return self
@@ -118,7 +124,8 @@ class Lab:
         given = {key: value for key, value in self._asked_settings.items() if key not in (*_INHERITED, *_PLACES)}
         home, key = self.folder / "restored", self.client_toml.with_name("recovery.key")
         source = f"--snapshots={self._snapshots}", f"--bundle={self.bundle}", f"--key={key}"
-        sandbox.run(*self._efface, "restore", home, *source, *flags, *self._add_machines(home, given))
+        mirrors = [f"--mirror={place}" for place in self.mirrors]
+        sandbox.run(*self._efface, "restore", home, *source, *mirrors, *flags, *self._add_machines(home, given))
 
     def start_restored(self) -> None:
         self.nodes = [node + len(self.nodes) for node in self.nodes]

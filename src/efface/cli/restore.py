@@ -33,6 +33,7 @@ from efface.snapshots.restore.restoration import Source, Survey
 @click.option("--node", "addresses", metavar="HOST:PORT[@ZONE]", multiple=True, help="Once for each new node.")
 @click.option("--snapshots", metavar="PLACE", required=True, help="The lost cluster's snapshot_dir, or a copy of it.")
 @click.option("--bundle", metavar="PLACE", required=True, help="Its bundle_path, as the cluster left it.")
+@click.option("--mirror", "mirrors", metavar="PLACE", multiple=True, help="Once for each of its bundle_mirrors.")
 @click.option(
     "--key", required=True, type=click.Path(exists=True, dir_okay=False, path_type=Path), help="Its recovery.key."
 )
@@ -82,6 +83,7 @@ def restore(
     addresses: tuple[str, ...],
     snapshots: str,
     bundle: str,
+    mirrors: tuple[str, ...],
     key: Path,
     snapshot: str | None,
     logs: tuple[Path, ...],
@@ -105,7 +107,7 @@ def restore(
         raise click.UsageError("--without and --give-up need --folder")
     inputs = read_folders(folders, without, given_up) if folders else None
     surviving, abandoned = list(map(surviving_log, logs)), abandonments.read(key.parent)
-    source = Source(snapshots, bundle, _recovery_key(key), snapshot, surviving, inputs, abandoned, is_trusted)
+    source = Source(snapshots, bundle, _recovery_key(key), snapshot, surviving, inputs, abandoned, is_trusted, mirrors)
     if only_check:
         return asyncio.run(_check(source))
     if folder is None or not addresses:

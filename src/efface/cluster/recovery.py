@@ -16,10 +16,8 @@ stopped half-way.
 """
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Callable, Sequence
-from itertools import starmap
 from typing import NoReturn
 
 from msgspec import Struct
@@ -29,7 +27,8 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt, attempt_all, every, now_s, together
 from efface.bundle import succession
-from efface.bundle.recovery_log import gate, runs
+from efface.bundle.recovery_log import runs
+from efface.bundle.recovery_log.mirrors import gates_of
 from efface.bundle.recovery_log.reading import control_runs
 from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.tail import Bundle, Tail
@@ -267,19 +266,14 @@ class Recovery:
 
     async def _mirrors(self, bundle: Bundle, claimed: int = 0) -> list[Bundle]:
         """Enough of them that the old side can write nothing unseen. With `claimed`, only those of that generation."""
-
-        async def found(mark: str, place: str) -> Bundle | None:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(BUNDLE_S):
-                    seen = (await gate.read(mirror := bundle.at(self._open_store(place)))).gate
-                    return mirror if seen and seen.mirror == mark and seen.generation >= claimed else None
-            return None
-
         state = self._state
         if not claimed:  # the voters may have added one since
             state = (await self._read_on(bundle, await runs.whole_tail(bundle)))[0]
         known = state.bundle.mirrors
-        mirrors = [mirror for mirror in await attempt_all(starmap(found, known.read.items())) if mirror]
+        found = await gates_of(
+            (bundle.at(self._open_store(place)) for place in sorted({*known.read.values()})), BUNDLE_S
+        )
+        mirrors = [mirror for mirror, gate in found.items() if gate.mirror in known.read and gate.generation >= claimed]
         if len(mirrors) < known.reads_needed:
             raise Unavailable(f"a mirror of the recovery bundle does not answer ({', '.join(known.read.values())})")
         return mirrors

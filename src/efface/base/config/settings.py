@@ -28,6 +28,7 @@ NODE_PORTS = 50
 
 MAX_STORES = 16
 MAX_SHARDS = 1024
+MAX_MIRRORS = 2
 
 # Narrower than what a file or the log may hold, since earlier releases took more. In force, a stored value is the
 # nearest one within them. A shorter eviction ends a sound node's processes, and longer waits make erasures overdue.
@@ -67,6 +68,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     snapshot_interval_s: Annotated[float, Meta(ge=0, le=_CENTURY_S)] = 86400.0  # 0: only on request
     snapshot_keep: Annotated[int, Meta(ge=1)] = 7
     bundle_path: str = "../recovery/bundle"
+    bundle_mirrors: str = ""  # further places for the recovery log, with commas between them
     bundle_lease_s: Annotated[float, Meta(gt=0, le=_CENTURY_S)] = 900.0
     # Simulated workers need no model, which suits demos, benchmarks and tests. They are off because their vectors mean
     # nothing beside a real model's. Turn them on to try efface without one (journal/jobs.md).
@@ -104,6 +106,17 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 raise ValueError(f"{key} is a folder or s3://BUCKET/PREFIX")
         if Path(os.path.normpath(self.bundle_path)).is_relative_to(os.path.normpath(self.snapshot_dir)):
             raise ValueError("bundle_path must lie outside snapshot_dir, so that a copy of the snapshots holds no keys")
+        for place in self.mirrors:
+            is_folder = os.path.isabs(place) and place.isprintable() and not {'"', "\\"} & set(place)
+            if not (re.fullmatch(_BUCKET_URL, place) if "://" in place else is_folder):
+                raise ValueError("bundle_mirrors are absolute folders or s3://BUCKET/PREFIX, with commas between them")
+        if len(self.mirrors) > MAX_MIRRORS:
+            raise ValueError(f"bundle_mirrors takes at most {MAX_MIRRORS} places")
+
+    @property
+    def mirrors(self) -> list[str]:
+        places = filter(None, map(str.strip, self.bundle_mirrors.split(",")))
+        return list(dict.fromkeys(place.rstrip("/") if "://" in place else os.path.normpath(place) for place in places))
 
     def paths(self) -> dict[str, Path]:
         given = {key: getattr(self, key) for key in _PATH_KEYS}

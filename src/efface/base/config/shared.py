@@ -15,6 +15,7 @@ CHANGEABLE = (
     "audit_pause_s",
     "builtin_workers",
     "bundle_lease_s",
+    "bundle_mirrors",
     "deleted_keep_s",
     "evict_after_s",
     "nightly_at",

@@ -1,10 +1,12 @@
-"""Turns the settings `snapshot_dir` and `bundle_path` into object stores."""
+"""Turns the settings `snapshot_dir`, `bundle_path` and `bundle_mirrors` into object stores."""
 
 import os
+import re
+from collections.abc import Mapping
 from pathlib import Path
 
 from efface.bundle.stores.folder import FolderStore
-from efface.bundle.stores.objects import ObjectStore
+from efface.bundle.stores.objects import ArchiveError, ObjectStore
 
 
 def open_store(place: str) -> ObjectStore:
@@ -12,4 +14,17 @@ def open_store(place: str) -> ObjectStore:
         return FolderStore(Path(place))
     from efface.bundle.stores.s3 import BucketStore  # a large library, which most clusters never need in memory
 
-    return BucketStore(place, os.environ)
+    return BucketStore(place, environment_for(place, os.environ))
+
+
+def environment_for(place: str, environment: Mapping[str, str]) -> dict[str, str]:
+    """`AWS_ENDPOINT_URL__MY_BUCKET` holds for `my-bucket` alone, so that a mirror can lie with another provider.
+
+    A bucket with an endpoint of its own is given none of the general settings, so no key goes to the wrong server.
+    """
+    suffix = "__" + re.sub(r"[.-]", "_", place.removeprefix("s3://").partition("/")[0]).upper()
+    own = {name.removesuffix(suffix): value for name, value in environment.items() if name.endswith(suffix)}
+    is_apart = "AWS_ENDPOINT_URL" in own
+    if is_apart and (shared := sorted({"AWS_ENDPOINT_URL_S3", "AWS_SESSION_TOKEN"} & environment.keys())):
+        raise ArchiveError(f"the S3 library would use {shared[0]} for {place} too. End its name with its bucket's")
+    return {name: value for name, value in environment.items() if not (is_apart and name.startswith("AWS_"))} | own

@@ -19,7 +19,7 @@ from obstore.store import S3Store
 from efface.bundle.stores.versions import Answer, Bucket
 
 if TYPE_CHECKING:
-    from obstore.store import ClientConfig
+    from obstore.store import ClientConfig, S3Config
 
 T = TypeVar("T")
 
@@ -48,6 +48,7 @@ class _Library:
         _linger_at_exit()
         options: ClientConfig = {"proxy_url": bucket.proxy} if bucket.proxy else {}
         options |= {"allow_http": bucket.endpoint.startswith("http://"), "timeout": timedelta(seconds=CALL_S)}
+        token: S3Config = {"session_token": bucket.session_token} if bucket.session_token else {}
         self._s3 = S3Store(
             bucket.name,
             prefix=prefix or None,
@@ -55,6 +56,7 @@ class _Library:
             access_key_id=bucket.access_key,
             secret_access_key=bucket.secret_key,
             region=bucket.region,
+            config=token,
             client_options=options,
             retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=30)},
         )

@@ -7,12 +7,14 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from efface.chaos import probes, requests
 from efface.chaos.facts import UNHEALTHY_S
 from efface.chaos.faults.scene import Scene
 from efface.chaos.history import BEFORE_SNAPSHOTS, FROM_FOLDERS, Event
 from efface.chaos.sandbox import run
+from efface.chaos.sweep import wait_until
 from efface.chaos.wire import PATIENCE_S
 
 # Longer than a bare majority waits for the rest, with a slow start on top.
@@ -61,6 +63,25 @@ async def absent_bundle(scene: Scene) -> None:
         await scene.until_served(scene.up, [probes.SEARCH])
     shutil.rmtree(bundle, ignore_errors=True)
     aside.rename(bundle)
+
+
+async def absent_place(scene: Scene) -> None:
+    """The bundle or a mirror, at times for longer than the lease. A file stands where its folder was."""
+    place = scene.rng.choice([scene.lab.bundle, Path(scene.rng.choice(scene.lab.mirrors))])
+    await scene.until_served(scene.up)
+    await wait_until(scene.nodes, scene.recorder, "healthy", scene.up)  # so that every mirror counts
+    aside = place.rename(place.with_name(f"{place.name}.aside"))
+    with scene.recorded([], "the bundle" if place == scene.lab.bundle else "a mirror"):
+        while not place.is_file():
+            shutil.rmtree(place, ignore_errors=True)
+            place.touch()
+        await asyncio.sleep(scene.rng.choice((3, 8, scene.lab.settings["bundle_lease_s"] + 5)))
+        await scene.until_served(scene.up)
+    place.unlink()
+    while aside.exists():
+        shutil.rmtree(place, ignore_errors=True)
+        with contextlib.suppress(OSError):  # a node has just made the folder again
+            aside.rename(place)
 
 
 async def old_bundle(scene: Scene) -> None:

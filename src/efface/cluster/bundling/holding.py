@@ -62,7 +62,8 @@ class Holding:
         if self._log.feed.link(position) != call.link or not self._state.bundle.shared or not self._site.booted:
             raise Unavailable(f"{self._env.node} cannot write to the recovery bundle yet")
         self._site.require_owner()
-        self.learn(max(min(call.held, position), self._state.bundle.holds), False)
+        known = self._state.bundle
+        self.learn(max(min(call.held, position), known.holds, known.mirrors.checkpointed), False)
         if call.is_start:
             await self._shut_out_forks(position, call.link)
             return await self._appender.append(self._log.tip.position)

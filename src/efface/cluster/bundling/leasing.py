@@ -78,6 +78,8 @@ class Lease:
     def describe(self) -> str:
         if (left_s := self.ends_s - self._env.uptime_s()) <= 0:
             return "Tenants are not served until it is back"
+        if self._state.bundle.mirrors.written:
+            return "Tenants are served while its mirrors answer"
         return f"Tenants are served until {_minute(self._env, left_s, math.floor)}, unless another node reads it"
 
 

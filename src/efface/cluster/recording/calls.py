@@ -1,4 +1,4 @@
-"""Calls about the recovery log. Each names a position of the control log that the callee must first have applied."""
+"""Calls about the recovery log. The callee must first have applied the control log through any `position`."""
 
 from msgspec import Struct
 
@@ -16,6 +16,13 @@ class ReadEntries(Call[Entries]):
     position: int
     shard: int
     fences: bool
+
+
+class TryMirror(Call[bool]):
+    """Asks a node to write to it. False if that place answers, and is not this mirror."""
+
+    mark: str
+    place: str
 
 
 class Cover(Struct, array_like=True, frozen=True):

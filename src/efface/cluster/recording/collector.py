@@ -10,7 +10,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from efface.base.tasks import attempt, attempt_all
+from efface.base.tasks import TaskGroup, attempt, attempt_all
 from efface.bundle.recovery_log import gate as gates
 from efface.bundle.recovery_log import reading, segments
 from efface.bundle.recovery_log.segments import Run
@@ -25,13 +25,14 @@ from efface.cluster.recording.recorder import Recorder
 
 log = logging.getLogger(__name__)
 
-ROUND_S = 15.0
+COLLECT_S = 15.0
 ASK_S = 3.0
-STEP_S = 10.0
+STEP_S, LONG_STEP_S = 10.0, 300.0
 READS_A_ROUND = 2000
 DAMAGED = "recovery_log_damaged"
 
 Covers = dict[int, calls.Cover]
+Known = dict[str, Needs | Barrier]  # by segment. A damaged one may need anything
 
 
 class Collector:
@@ -39,7 +40,7 @@ class Collector:
         """`checkpoint` returns once the tail holds the control log through a position, and that is noted."""
         self._log, self._state, self._recorder, self._checkpoint = own, own.state, recorder, checkpoint
         self._env, self._places = recorder.places.control.env, recorder.places
-        self._known: dict[Place, dict[str, Needs | Barrier]] = {}  # a damaged segment may need anything
+        self._known: dict[Place, Known] = {}
 
     @property
     def is_in_charge(self) -> bool:
@@ -49,14 +50,22 @@ class Collector:
         return {"efface_recovery_log_segments": sum(map(len, self._known.values()))}
 
     async def run(self) -> NoReturn:
-        while True:
-            await asyncio.sleep(ROUND_S)
-            places = [self._places.home, *self._places.read_mirrors] if self.is_in_charge else []
-            places += [self._places.snapshots] if places and self._state.snapshots.marker else []
-            self._known = {place: self._known.get(place, {}) for place in places}
-            await attempt_all(map(self._collect, places))
-            if not any(isinstance(needs, Barrier) for known in self._known.values() for needs in known.values()):
-                self._env.notices.clear(DAMAGED)
+        """A place that hangs, or has the segments of a long outage, holds up no other."""
+        rounds = dict[Place, asyncio.Task[None]]()
+        async with TaskGroup() as group:
+            while True:
+                await asyncio.sleep(COLLECT_S)
+                places = [self._places.home, *self._places.read_mirrors] if self.is_in_charge else []
+                places += [self._places.snapshots] if places and self._state.snapshots.marker else []
+                self._known = {place: self._known.get(place, {}) for place in places}
+                rounds = {place: task for place, task in rounds.items() if not task.done()}
+                for place in (place for place in places if place not in rounds):
+                    rounds[place] = group.start(attempt(self._collect(place, self._known[place])))
+                self._clear_notice()
+
+    def _clear_notice(self) -> None:
+        if not any(isinstance(needs, Barrier) for known in self._known.values() for needs in known.values()):
+            self._env.notices.clear(DAMAGED)
 
     async def covers(self) -> Covers:
         """As the shards' primaries tell them, once they have applied the log as far as this node has."""
@@ -67,8 +76,8 @@ class Collector:
             found |= {n: new for n, new in (answer or {}).items() if n not in found or found[n].covered < new.covered}
         return found
 
-    async def _collect(self, place: Place) -> None:
-        known = await self._survey(place)
+    async def _collect(self, place: Place, known: Known) -> None:
+        await self._survey(place, known)
         needs_shards = any(isinstance(needs, Barrier) or needs.stamps for needs in known.values())
         covers = await self.covers() if needs_shards else {}
         due = {
@@ -80,11 +89,12 @@ class Collector:
         ends = {name: some for name, some in ends.items() if some or isinstance(due[name], Barrier)}
         taken = set(await attempt(self._cover_runs(place, ends)) or ()) if ends else set()
         due = {name: needs for name, needs in due.items() if name not in ends or name in taken}
-        async with place.within(ROUND_S + STEP_S):
+        async with place.within(LONG_STEP_S):
             if due and place.is_open((await gates.read(place.bundle)).gate):
                 await place.bundle.store.delete(list(due))
                 for name in due:
                     del known[name]
+                self._clear_notice()
 
     async def _cover_runs(self, place: Place, ends: dict[str, list[End]]) -> list[str]:
         """Has the tail take the control log's entries in these segments. Returns those whose entries it has."""
@@ -93,23 +103,23 @@ class Collector:
         await self._checkpoint(self._log.tip.position)
         return names
 
-    async def _survey(self, place: Place) -> dict[str, Needs | Barrier]:
-        """What each segment needs that can no longer gain an acknowledged record."""
+    async def _survey(self, place: Place, known: Known) -> None:
+        """Learns what each segment needs that can no longer gain an acknowledged record."""
         store, written = place.bundle.store, self._recorder.writer(place).written
-        async with place.within(STEP_S):
+        async with place.within(LONG_STEP_S):
             names = await segments.names_in(store)
-            before = self._known[place] | {name: written.pop(name) for name in names if name in written}
-            self._known[place] = known = {name: before[name] for name in names if name in before}
+            known |= {name: written.pop(name) for name in names if name in written}
+            for name in known.keys() - set(names):
+                del known[name]
             new = [name for name in names if name not in known][:READS_A_ROUND]
             if new and not takes_any_writer(store):
                 await place.change(lambda gate: replace(gate, epoch=gates.new_epoch()))
-        async with place.within(ROUND_S + STEP_S):
+        async with place.within(LONG_STEP_S):
             async for name, contents in reading.read(place.bundle, new):
                 known[name] = Needs.of(contents.records) if contents.is_whole else Barrier(self._state)
                 if not contents.is_whole:
                     self._env.notices.warning(DAMAGED, f"found {name} damaged in {store.place}")
                     self._env.metrics["efface_corruption_total"] += 1
-        return known
 
     def _is_ours(self, origin: str, generation: int) -> bool:
         """A claim has put all that earlier generations acknowledged into the tail."""

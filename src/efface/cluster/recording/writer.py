@@ -114,6 +114,7 @@ class Writer:
             async with self._place.within(WRITE_S):
                 await self._write(batch)
             self._note_time(now_s() - began_s)
+            self._metrics["efface_recovery_log_write_seconds_total"] += now_s() - began_s
         except Unavailable as error:
             failure, self._is_open = error, False
         finally:

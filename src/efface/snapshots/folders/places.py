@@ -1,5 +1,7 @@
 """Opens the two places for a restore from folders, which can do without either if the operator says so."""
 
+from collections.abc import Sequence
+
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base.config.settings import NODE_FILE, SECRETS_FILE, ConfigError
@@ -12,12 +14,17 @@ from efface.snapshots.sites import MARKERS
 
 
 async def open_remains(
-    inputs: Inputs, content: ObjectStore, bundle: ObjectStore, operator_key: X25519PrivateKey, open_store: OpenStore
+    inputs: Inputs,
+    content: ObjectStore,
+    bundle: ObjectStore,
+    operator_key: X25519PrivateKey,
+    open_store: OpenStore,
+    mirrors: Sequence[ObjectStore] = (),
 ) -> Remains:
     stand_in = None
     if await bundle.get(HEAD) is None:
         stand_in = await Bundle.unlock(bundle, operator_key) or _new_bundle(inputs, bundle, operator_key)
-    remains = await Remains.open(content, bundle, operator_key, open_store, stand_in)
+    remains = await Remains.open(content, bundle, operator_key, open_store, stand_in, mirrors)
     for folder in inputs.folders:
         if folder.cluster != remains.site.cluster:
             raise ConfigError(f"{folder.path} holds the data of another cluster")

@@ -8,9 +8,9 @@ from efface.bundle.sheets import facts_in, open_sheet
 from efface.bundle.tail import Bundle
 
 
-async def last_posts(bundle: Bundle, shard: int) -> dict[bytes, int]:
+async def last_posts(places: list[Bundle], shard: int) -> dict[bytes, int]:
     """Their seqnos, by the artifacts' keys. The restore has already said if any facts are lost."""
-    entries = await shard_entries([bundle], shard)
+    bundle, entries = places[0], await shard_entries(places, shard)
     binder = (await read_binder(bundle, shard, bundle.store.get))[0] or Binder()
     posts = dict[bytes, int]()
 

@@ -281,6 +281,13 @@ class ArchiveMover:
             # No head from before a restore opens. A tail that is ours, and read after it, shows that it is no later.
             is_abandoned = not self._snapshots.abandoned.keys().isdisjoint(await target.bundle.names(MARKERS))
             in_use = not (tail and is_ours and (tail.moved_to or is_abandoned))
+        mirror = (await gate.read(Bundle.of(self._env.config, target.bundle))).gate
+        if target.bundle.place.rstrip("/") in self._env.settings.mirrors or (
+            mirror and mirror.mirror in known.mirrors.read
+        ):
+            raise ArchiveError(
+                f"{target.bundle.place} is a mirror; take it out of bundle_mirrors, or give another place"
+            )
         if in_use:
             raise ArchiveError(f"{target.bundle.place} holds a recovery bundle already")
 

@@ -47,6 +47,23 @@ async def of_bundle(remains: Remains, is_destroyed: bool) -> str:
     return f"{place} may be a copy of the bundle, {harm}. {cure}"
 
 
+def of_recovery_log(remains: Remains) -> str:
+    """A mirror at another path may be a copy, and a claim of that shuts nobody out."""
+    known, harm = remains.state.bundle.mirrors, "so the last erasures and deletions may be forgotten"
+    given = [
+        gate.mirror for mirror, gate in remains.mirrors.items() if known.read.get(gate.mirror) == mirror.store.place
+    ]
+    if len(given) < known.reads_needed:
+        lacking = " and ".join(sorted({place for mark, place in known.read.items() if mark not in given}))
+        return (
+            f"the cluster also wrote to a mirror, which is not given as it left it, {harm}, and the old nodes may go on"
+            f" there. Give {lacking} with --mirror"
+        )
+    if not remains.recorded.is_whole and (known.read or not remains.state.snapshots.marker):  # else the note has them
+        return f"a part of the recovery log is damaged, {harm}"
+    return ""
+
+
 def of_release(remains: Remains) -> str:
     """Only nodes of a later release write a tail."""
     if not remains.is_of_first_releases or (remains.tail and (remains.tail.writer or remains.tail.home)):

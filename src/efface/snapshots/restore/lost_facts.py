@@ -12,7 +12,7 @@ from efface.snapshots.restore.remains import Remains
 async def doubt_of_facts(remains: Remains, has_folders: bool) -> str:
     """A marker is forgotten only once every snapshot has its deletion. So only old folders can need those facts."""
     for shard in remains.state.bundle.binders:
-        if lack := await _lack(remains.log, shard, has_folders):
+        if lack := await _lack(remains.places, shard, has_folders):
             return (
                 f"{remains.log.store.place} has lost facts of shard {shard} ({lack}), so deleted records may come"
                 " back, and an erasure may miss a record that is written again"
@@ -20,8 +20,8 @@ async def doubt_of_facts(remains: Remains, has_folders: bool) -> str:
     return ""
 
 
-async def _lack(bundle: Bundle, shard: int, needs_forgotten: bool) -> str:
-    lost = set[bytes]()
+async def _lack(places: list[Bundle], shard: int, needs_forgotten: bool) -> str:
+    bundle, lost = places[0], set[bytes]()
 
     async def read() -> Binder | None:
         return (await read_binder(bundle, shard, bundle.store.get))[0]
@@ -30,7 +30,7 @@ async def _lack(bundle: Bundle, shard: int, needs_forgotten: bool) -> str:
         if open_sheet(key, binder.checked(key, await bundle.store.get(sheet_of(shard, key)))) is None:
             lost.add(key)
 
-    entries = await shard_entries([bundle], shard)
+    entries = await shard_entries(places, shard)
     count = open_count(bundle, shard, await bundle.store.get(count_of(shard)))
     if binder := await read():
         async for some in paced(binder.sheets, PARALLEL):

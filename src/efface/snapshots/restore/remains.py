@@ -10,7 +10,8 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from efface.base.config.settings import ConfigError
 from efface.bundle import succession
-from efface.bundle.recovery_log import runs
+from efface.bundle.recovery_log import gate, runs
+from efface.bundle.recovery_log.gate import Gate
 from efface.bundle.recovery_log.reading import Runs, control_runs
 from efface.bundle.recovery_log.segments import Run
 from efface.bundle.sealing import new_key
@@ -43,6 +44,7 @@ class Remains:
         self.log = Bundle(bundle, head.cluster, credentials, public_key)
         self._holder = self.log  # of the tail: the old place, if a move was cut off just after it had marked that one
         self.tail: Tail | None = None  # formats 1 and 2 have none
+        self.mirrors: dict[Bundle, Gate] = {}  # those that were given
         self.recorded = Runs([], True)  # what the recovery log adds to it
         self._noted_runs: list[Run] = []  # in the snapshots' place
         self.heartbeat: heartbeats.LeaderHeartbeat | None = (
@@ -62,6 +64,7 @@ class Remains:
         operator_key: X25519PrivateKey,
         open_store: OpenStore,
         stand_in: Bundle | None = None,
+        mirrors: Sequence[ObjectStore] = (),
     ) -> "Remains":
         """With a `stand_in`, which has the cluster's secrets, a bundle that has no head counts as one with no keys."""
         if stored := await bundle.get(HEAD):
@@ -80,8 +83,15 @@ class Remains:
         remains.heartbeat = await heartbeats.read(content, head.cluster)
         await remains._read_notes()
         await remains.refresh()
-        remains.recorded = await control_runs([remains.log])  # before the tail, for which a living cluster deletes it
+        for mirror in map(remains.log.at, mirrors):
+            if (found := (await gate.read(mirror)).gate) is None or not found.mirror:
+                raise ConfigError(f"{mirror.store.place} holds no mirror of this cluster's recovery bundle")
+            remains.mirrors[mirror] = found
+        remains.recorded = await control_runs(remains.places)  # before the tail, for which a living cluster deletes it
         remains.tail = tail = await remains.log.read()
+        for mirror, found in remains.mirrors.items():
+            if tail and found.origin != tail.origin:
+                raise ConfigError(f"{mirror.store.place} is the mirror of another recovery bundle, as of a drill")
         if tail and tail.moved_to:
             remains._holder = remains.log.at(open_store(tail.moved_to)) if tail.is_incoming else remains.log
             remains.tail = await succession.last_tail(remains._holder, remains.log, tail)
@@ -96,6 +106,11 @@ class Remains:
         notes = [*([self.noted] if self.noted else []), *(Tail(run.origin, run.generation, run.after) for run in found)]
         self.noted = max(notes, key=lambda note: (note.generation, note.position), default=None)
         self._noted_runs = [run for run in found if self.noted and run.generation == self.noted.generation]
+
+    @property
+    def places(self) -> list[Bundle]:
+        """Of the recovery log, the bundle first."""
+        return [self.log, *self.mirrors]
 
     @property
     def _runs(self) -> list[Run]:

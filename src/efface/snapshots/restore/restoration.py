@@ -69,6 +69,7 @@ class Source:
     folders: Inputs | None = None
     abandonments: Sequence[Abandonment] = ()
     is_trusted: bool = False  # the operator vouches for what cannot be checked
+    mirrors: Sequence[str] = ()
 
     @property
     def all_logs(self) -> list[LocalLog]:
@@ -100,10 +101,14 @@ class Restoration:
 async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
     """Replays the log, copying it to the file, and chooses the snapshot."""
     places = parse_settings({"snapshot_dir": source.snapshots, "bundle_path": source.bundle})
+    mirrors = list(map(open_store, _mirrors_of(source)))
     content, bundle = open_store(places.snapshot_dir), open_store(places.bundle_path)
     for tries_left in reversed(range(READ_TRIES)):
         opening = partial(open_remains, source.folders) if source.folders else Remains.open
-        remains, scratch = await opening(content, bundle, source.operator_key, open_store), apsw.Connection("")
+        remains, scratch = (
+            await opening(content, bundle, source.operator_key, open_store, mirrors=mirrors),
+            apsw.Connection(""),
+        )
         if log_file:
             log_file.truncate(log_file.seek(0))
             seed.begin_log(log_file)
@@ -129,6 +134,11 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
     found = Survey(remains, snapshot, restorable, await gained_subjects(remains, snapshot), encrypts, scratch)
     is_latest = snapshot in current and snapshot in (_choose(current, None, remains), [*current][-1])
     return replace(found, keeps_carbons=is_latest and _has_carbons(source, remains))
+
+
+def _mirrors_of(source: Source) -> list[str]:
+    places = (place if "://" in place else os.path.abspath(place) for place in source.mirrors)
+    return parse_settings({"bundle_mirrors": ",".join(places)}).mirrors
 
 
 def _has_carbons(source: Source, remains: Remains) -> bool:
@@ -169,6 +179,7 @@ async def doubt_of(source: Source, remains: Remains) -> str:
     return (
         doubts.of_abandonment(remains, source.abandonments)
         or await doubts.of_bundle(remains, is_destroyed and not (remains.tail and remains.tail.home))
+        or doubts.of_recovery_log(remains)
         or doubts.of_release(remains)
         or await doubt_of_facts(remains, bool(source.folders))
     )
@@ -207,6 +218,8 @@ async def restore(
         if given := settings.keys() & set(PLACE_KEYS):
             raise ConfigError(f"{min(given)} is what is restored from; `efface snapshot move` can change it later")
         settings = {**settings, "snapshot_dir": source.snapshots, "bundle_path": source.bundle}
+    # A drill must not inherit the cluster's mirrors.
+    settings = {"bundle_mirrors": "" if mode == "drill" else ",".join(_mirrors_of(source)), **settings}
     _require_foundable(root, addresses, settings)
     findings: Findings | None
     with tempfile.TemporaryFile() as log_file:  # the log holds no personal data
@@ -223,6 +236,8 @@ async def restore(
                     f"another restore has claimed {source.bundle} since this one did. Nothing was written"
                 )
             await found.remains.require_current()
+            if not found.doubt and (doubt := doubts.of_recovery_log(found.remains)):  # as when one has just joined
+                raise ConfigError(f"{doubt}. The old cluster is shut out, so run the restore again")
             secret = found.remains.secret
             if gathering := _gathering(found):
                 secret, findings = await gathering.save()
@@ -284,7 +299,11 @@ async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, 
         await succession.follow_moves(remains.log, open_store)
     snapshots = (remains.site.content, marker) if (marker := remains.state.snapshots.marker) else None
     claiming = succession.claim(
-        remains.log, above=remains.state.bundle.generation, snapshots=snapshots, is_on_trust=bool(found.doubt)
+        remains.log,
+        above=remains.state.bundle.generation,
+        snapshots=snapshots,
+        is_on_trust=bool(found.doubt),
+        mirrors=list(remains.mirrors),
     )
     if found.folders:
         return await claiming, None, found
@@ -421,7 +440,10 @@ def _founding(
         *entrusting(first, state.admissions),
         *map(c.Withdraw, state.nodes),
     ]
-    if changes := {name: getattr(first.settings, name) for name in shared.CHANGEABLE if name in given}:
+    changes = {name: getattr(first.settings, name) for name in shared.CHANGEABLE if name in given}
+    if not (changes.get("bundle_mirrors") or state.settings.values.get("bundle_mirrors")):
+        changes.pop("bundle_mirrors", None)
+    if changes:
         commands.append(c.ChangeSettings(position, changes, "restore"))
     return commands
 
