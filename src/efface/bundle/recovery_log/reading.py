@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from efface.base.tasks import TaskGroup, paced, together
 from efface.bundle.recovery_log import segments
-from efface.bundle.recovery_log.segments import CONTROL, Contents, Entry, Run
+from efface.bundle.recovery_log.segments import CONTROL, Entry, Opened, Run
 from efface.bundle.stores.objects import Conflict, ObjectStore
 from efface.bundle.tail import Bundle
 
@@ -23,7 +23,7 @@ class Runs(NamedTuple):
     is_whole: bool
 
 
-async def read(bundle: Bundle, names: Iterable[str]) -> AsyncIterator[tuple[str, Contents]]:
+async def read(bundle: Bundle, names: Iterable[str]) -> AsyncIterator[tuple[str, Opened]]:
     """Those that are still there."""
     async for some in paced(names, PARALLEL):
         async with TaskGroup() as group:

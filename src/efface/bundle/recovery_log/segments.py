@@ -78,7 +78,7 @@ class Run(Struct, array_like=True, frozen=True, tag=1, gc=False):
 Record = Entry | Run
 
 
-class Contents(NamedTuple):
+class Opened(NamedTuple):
     records: list[Record]
     is_whole: bool  # no frame is damaged
 
@@ -114,7 +114,7 @@ def _head(salt: bytes, number: int, length: int) -> bytes:
     return head + _CHECKSUM.pack(zlib.crc32(head))
 
 
-def contents_of(bundle: Bundle, data: bytes) -> Contents:
+def contents_of(bundle: Bundle, data: bytes) -> Opened:
     opened, last, at = dict[int, list[Record]](), 0, 0
     while 0 <= (at := data.find(_MAGIC, at)) <= len(data) - _HEAD.size - _CHECKSUM.size:
         head, start = data[at : at + _HEAD.size], at + _HEAD.size + _CHECKSUM.size
@@ -125,7 +125,7 @@ def contents_of(bundle: Bundle, data: bytes) -> Contents:
             if number not in opened:
                 with contextlib.suppress(ArchiveError):
                     opened[number] = unseal(bundle.key(salt), FOLDER, data[start:at], list[Record])
-    return Contents([record for number in sorted(opened) for record in opened[number]], len(opened) > last)
+    return Opened([record for number in sorted(opened) for record in opened[number]], len(opened) > last)
 
 
 def entries_in(bundle: Bundle, data: bytes) -> list[Entry]:

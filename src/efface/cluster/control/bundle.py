@@ -6,6 +6,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.keyring import Keyring
 from efface.cluster.control.mirrors import Mirrors
 
+RECORDS_SINCE = 6  # the cluster's version from which there is a recovery log
 ANY_KEY = b""  # among a shard's signers, until its binder is known to be under a logged key
 
 
@@ -68,7 +69,7 @@ class BundleState(Struct):
                 self.decided_at, self.origin, self.seen_by = position, command.origin, ()
                 self.generation, self.signers, self.entry_keys = command.generation, {}, {}
         if self.decided_at == position:
-            self.irrevocable_at, self.mirrors = position, Mirrors(changed_at=position)
+            self.irrevocable_at, self.mirrors = position, Mirrors()
 
 
 def sharers(state: Keyring) -> tuple[str, ...]:
