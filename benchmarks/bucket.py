@@ -15,6 +15,7 @@ import http.client
 import itertools
 import json
 import os
+import secrets
 import signal
 import subprocess
 import sys
@@ -90,6 +91,7 @@ class Load:
     def __init__(self, cluster: NodeGroup) -> None:
         self._nodes, self._transport = find_nodes(cluster.client_toml, None, None, None), AsyncioTransport()
         self._numbers, self._random = itertools.count(), np.random.default_rng(0)
+        self._recent = defaultdict[int, bytes](lambda: secrets.token_hex(16).encode())
         self.living, self.gone, self.usable = list[int](), list[int](), self._nodes
 
     def _record(self, number: int) -> dict[str, object]:
@@ -99,7 +101,9 @@ class Load:
     async def _send(self, number: int, what: str, body: object) -> bytes | None:
         node, data = self.usable[number // TENANTS % len(self.usable)], json.dumps(body).encode()
         path = f"/v1/tenants/t{number % TENANTS}/{what}".encode()
-        head = b"POST %b HTTP/1.1\r\n%bContent-Length: %d\r\n\r\n" % (path, node.headers, len(data))
+        turn = int(time.monotonic() / 20)  # as the clients do, so that no call waits for a look at the bundle
+        headers = node.headers + b"Efface-Recent: %b, %b\r\n" % (self._recent[turn], self._recent[turn + 1])
+        head = b"POST %b HTTP/1.1\r\n%bContent-Length: %d\r\n\r\n" % (path, headers, len(data))
         with contextlib.suppress(Exception):
             reply = await self._transport.exchange(node, head + data, 15)
             return reply.body if reply.status == 200 else None

@@ -46,7 +46,7 @@ ONLY = {
     },
     "segment_store.put": {"engine/slice:admit"},
     "segment_store.put_new": {"engine/slice:admit"},
-    "Contents": {"engine/slice:__init__", "bundle/recovery_log/segments:contents_of"},  # which has its own
+    "Contents": {"engine/slice:__init__"},
     "segment_store.put_parcel": {"engine/slice:_admit_parcel"},
     "enter_framed": {"engine/slice:_admit_parcel", "engine/loading:_enter_framed"},
     "enter_loaded": {"engine/loading:_enter_read", "engine/loading:_withhold_orphans"},
