@@ -19,7 +19,8 @@ from efface.shard.replication.primary import Primary
 LEASE_S = 60.0
 BATCH = 64
 WORKERS = 2  # for each shard and recipe, so that waiting for replicas and for other shards' records overlaps
-IDLE_S = 0.1
+IDLE_S, LONGEST_IDLE_S = 0.1, 0.5
+LATE_SHARE = 0.05  # of a hold, by which its end may be noticed late
 SWITCHED_OFF_S = 1.0
 RECIPES = [EMBED, recipes.SUMMARY]
 
@@ -38,7 +39,7 @@ async def _keep_time(jobs: Jobs) -> NoReturn:
         else:
             jobs.workers.note_ask(None, RECIPES, "")
             jobs.queue.release()
-            await asyncio.sleep(IDLE_S)
+            await asyncio.sleep(min(max(IDLE_S, jobs.queue.all_held_s * LATE_SHARE), LONGEST_IDLE_S))
 
 
 async def _work(jobs: Jobs, recipe: str) -> NoReturn:
