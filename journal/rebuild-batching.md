@@ -77,5 +77,16 @@ travel with it, and its lineage is in its head. A backup's 0.3 ms are the door, 
 - **An outside worker's builds are leased together,** as the simulated workers' are. 32 builds of a tenant on two shards make 2 calls to the other shard, where they made 32.
   The first job of a reply goes alone, and its size says how many more fit. If a batch passes the limits of one job, all but its first are put back.
 
+`benchmarks/summaries.py --dim 384`, each change against the commit before it, taking turns on two cores of a crowded machine. The figures are ms of CPU for each summary, in all processes:
+
+| | Post and build, before | After | Erase and rebuild, before | After |
+| --- | --- | --- | --- | --- |
+| Reading in batches; simulated worker, one shard, 60,000 chunks | 11.5; 9.8; 11.5 | 12.4; 15.2; 12.1 | 11.0; 12.3; 10.8 | 10.1; 10.9; 8.9 |
+| Leasing in batches; Python worker, three shards, 30,000 chunks | 21.0; 28.4; 20.7 | 18.4; 16.4; 14.3 | 31.5; 23.7; 26.8 | 26.9; 22.2; 19.9 |
+
+**Reading in batches showed no clear gain,** and its first column got worse. Opening a parent alone took 29.3, 19.6 and 26.6 µs before, and 18.9, 17.5 and 25.8 after. In the profile of a burst it stayed at 2.1 s.
+The calls that it spares were a small part of a cost that is mostly the cipher and cold memory. It stays because the loop no longer waits for a cold disk.
+That commit also summed the simulated worker's vectors in C, with no copy. Its best time was 199 µs against numpy's 179, so that was taken back.
+
 **The roofline of a parent** with four chunks of 384 dimensions, in a loop with warm caches: 2.8 µs to read, 4.6 for four calls of the cipher, 2.9 to decode and 2.5 to make the input.
 That is 6.4 CPU-seconds for the reference's 500,000 records. The index cannot stand in for the files, since its vectors are rounded, and a loop in C would still have to call the cipher through Python.
