@@ -47,5 +47,5 @@ The gains from counting cores and from the classes were not timed on real nodes.
 
 ## What is outside the cap
 
-Embedding, training an index that searches need, and the coordinator's work on snapshots. A copy has its own turns across its two nodes (`shard/replication/crowding.py`), which now go by
+Embedding, training an index that searches need, and the coordinator's work on snapshots. So are the bytes that background work appends from the event loop, as rebuilds and restores do; only their CPU counts. A copy has its own turns across its two nodes (`shard/replication/crowding.py`), which now go by
 the same cores and the same spare share.

@@ -26,5 +26,6 @@
 - **Cost.** With 500,000 records, three nodes on four cores, one run: the tenant's first search takes 6.3 s, and a neighbour's
   slowest write 0.5 s. The gate reads one more shared number. [Two at once](third_tenant_refused.md) shut the gate for all, at first.
 - **It came back** at 0.3.0, with neighbours' writes over 750 ms. The steps of hiding, of previews and of pages ran outside the scheduler, so a write met one in each of its turns.
-  They now give way to small writes, as large writes do ([scheduler.md](../scheduler.md)).
+  They now give way to small writes, as large writes do ([scheduler.md](../scheduler.md)). In one run each on four crowded cores, the slowest write
+  beside the preview, the page and the erasure fell from 609, 1,059 and 956 ms to 239, 414 and 699. The tenant's own first search rose from 4.2 to 9.5 s.
 - **Left.** One native call still lists the person's keys, at the erasure and a few times in its purge.
