@@ -7,7 +7,7 @@ A write that adds a subject can reach a replica after that subject's tombstone, 
 of it. So an entry is made only from this node's replicas, and is void once the board says that they have changed.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable
 from itertools import repeat
 from operator import itemgetter
 from typing import NamedTuple
@@ -41,7 +41,7 @@ def hint_of(query: Query) -> int:
     return hash((query.text, query.vector and query.vector[_HINTED]))
 
 
-def hints_of(vectors: Sequence[Bytes]) -> list[int]:
+def hints_of(vectors: Iterable[Bytes]) -> list[int]:
     """The same, of queries with no words."""
     return list(map(hash, zip(repeat(None), map(bytes, map(_hinted, vectors)))))
 
