@@ -83,6 +83,25 @@ async def test_a_batch_is_neither_decoded_nor_taken_apart(shop, monkeypatch):
 
 
 @simulated()
+async def test_a_crowd_takes_turns_by_tenant(shop, monkeypatch):
+    await fill(shop)
+    await fill(small := shop.other("small"))
+    shop, small, order, ask = await prepare(shop), await prepare(small), [], IndexReader._ask
+
+    def slowly(reader, requests, count, *more):
+        shop.world.loop.now_s += count * 50e-6
+        return ask(reader, requests, count, *more)
+
+    async def note(tenant) -> None:
+        await nearest(tenant, 1)
+        order.append(tenant.name)
+
+    monkeypatch.setattr(IndexReader, "_ask", slowly)
+    await asyncio.gather(*map(note, [shop] * 400 + [small]))
+    assert order.index("small") < 200
+
+
+@simulated()
 async def test_an_erasure_is_seen_at_once_and_a_shut_gate_is_not_passed(shop, monkeypatch):
     await fill(shop)
     shop = await prepare(shop)
