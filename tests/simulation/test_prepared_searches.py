@@ -15,6 +15,7 @@ from efface.server.http.router import Match
 from efface.server.prepared import PreparedSearches
 from efface.server.search import Searcher
 from efface.server.vectors import unit
+from tests.simulation.plain import result_of
 from tests.simulation.scripted import reach, simulated
 
 STORED = np.random.default_rng(1).normal(size=(40, 8))
@@ -148,6 +149,23 @@ async def test_it_is_refused_or_partial_after_a_change_of_model_and_empty_once_t
     await fill(other := shop.other("other"))
     await (other := await prepare(other)).erase(everything=True)
     assert [await nearest(other, 0) for _ in range(3)] == [None] * 3
+
+
+@simulated()
+async def test_it_is_refused_if_a_whole_change_of_model_has_passed_since_it_was_last_made(shop):
+    await fill(shop)
+    shop = await prepare(shop)
+    await shop.ask("reembed", s.Reembed(model="new"))
+
+    async def has_ended() -> bool:
+        if jobs := (await shop.ask("lease_jobs", s.Lease(["embed"], 64, 30, model="new"))).jobs:
+            await shop.ask("complete_jobs", s.CompleteJobs(list(map(result_of, jobs))))
+        return not shop.world.etcd.state.reembedding
+
+    await reach("the change to end", has_ended)
+    for _ in range(2):
+        with pytest.raises(Refused, match="model"):
+            await nearest(shop, 0)
 
 
 @simulated()
