@@ -98,6 +98,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 
 - [The path of a search](search-path.md)
 - [Searches at low rates](low-rates.md)
+- [Prepared searches, and what else a search costs](prepared-searches.md)
 - [One queue for searches](search-queue.md)
 - [The search stream](search-stream.md)
 - [Where a search's CPU goes](search-budget.md)
