@@ -304,3 +304,15 @@ async def test_a_thread_s_bytes_are_counted_without_its_caller_s_help(tmp_path):
     if resource.getrusage(resource.RUSAGE_SELF).ru_oublock == before:
         pytest.skip("this file system counts no blocks")
     assert 1 << 20 <= sum(charged) < 4 << 20
+
+
+def test_work_that_moves_no_bytes_does_not_rest_for_another_s_since_it_may_hold_a_lock():
+    node = Node(0.0)
+
+    async def overwrite():
+        while True:
+            await asyncio.sleep(0.01)
+            node.paces[0].charge_disk(4 << 20, 0.25)
+
+    used_in(1, node.paces[0].run_purge(node.work(1)), node.paces[0].run_purge(overwrite()))
+    assert node.cpu_s[1] == pytest.approx(1, rel=0.05)

@@ -16,8 +16,9 @@ from collections import deque
 from collections.abc import Callable, Coroutine, Generator, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from dataclasses import dataclass
 from enum import IntEnum
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 from efface.base.counters import SharedCounters
 from efface.base.tasks import now_s
@@ -54,9 +55,11 @@ class Priority(IntEnum):
     BULK = 8  # clients' large requests, which have no cap
 
 
-class _Running(NamedTuple):
+@dataclass(slots=True)
+class _Running:
     pace: "Pace"
     priority: Priority
+    owes_disk: bool = False  # only then does it rest for the disk: other work may hold a lock that writes need
 
 
 _running: ContextVar[_Running | None] = ContextVar("pace", default=None)
@@ -161,6 +164,8 @@ class Pace:
         self._unwaited_s = min(self._unwaited_s + nbytes / SLOWEST_DISK_BYTES_PER_S, MOST_OWED_S)
         if (used_s := min(waited_s, self._unwaited_s)) > 0:
             self._unwaited_s -= used_s
+            if running := _running.get():
+                running.owes_disk = True
             calls = DISK_CALLS * spare_share(self._board.mean_busy(), LEAST_DISK_CALLS / DISK_CALLS)
             self._disk.charge(used_s, calls * self._part(self._weight))
             self._claim()
@@ -236,7 +241,9 @@ class Pace:
             error = None
             try:
                 yield awaited
-                if is_capped and (rest_s := max(self._cpu.rest_until_s, self._disk.rest_until_s) - now_s()) > 0:
+                until_s = max(self._cpu.rest_until_s, self._disk.rest_until_s * running.owes_disk)
+                running.owes_disk = False
+                if is_capped and (rest_s := until_s - now_s()) > 0:
                     yield from asyncio.sleep(rest_s).__await__()
                 if not self._is_in_step and (turn := self._take_turn(running.priority)):
                     yield from turn.__await__()
