@@ -32,9 +32,12 @@ A client's searches repeat all but their vector. Two designs use that.
 | Serves | Plain HTTP | Plain HTTP, TLS, streams and the simulation |
 | Result cache, fair queue | Skipped | The same as for any search |
 | New state | Which socket is whose, until each closes | None in the transports |
-| CPU of a search, over that without it | 0.73, in its own trial on 0.3.0 | 0.89 to 0.92 on plain HTTP |
+| CPU of a search, over that without it | 0.73, in its own trial on 0.3.0 | 0.84 to 0.92 on plain HTTP, 0.84 to 0.93 with TLS, 0.84 to 0.92 on streams with TLS |
 
 The first gains more, on loopback with no TLS, which no real cluster has. It also needs a system header. The two were not run side by side.
+
+With the second, at 3,500 searches a second on 60,000 chunks, a search took 93 to 100 µs on plain HTTP, 108 to 117 with TLS, and 92 to 97 on a stream with TLS.
+Those are consecutive runs. In four more the machine was so full that searches were refused, and the ratios were 0.90 to 1.05.
 
 Steps of the second, in µs a search at 6,000 to 10,000 a second:
 
@@ -54,6 +57,9 @@ That profile is flat: the index has 24%, the event loop 11, sending 8, and no ot
 burst only 57 to 78% of the searches were prepared. Now up to four pieces of work may wait. Beyond that, tenants take turns as before.
 
 ## What stands in the way
+
+At full size on an idle machine, one run with all the changes of that time gave 65 µs on the reference and 816 on the help desk, where the aims were 45 and 250.
+The help desk has 1,000 searches a second a node, so its batches are small, and its profile at full size is as flat as the one above.
 
 | Of a prepared search, µs | Measured | Roofline |
 | --- | --- | --- |
