@@ -1,6 +1,7 @@
 """Fixtures that tests of several packages share."""
 
 import contextlib
+import os
 import shutil
 import socket
 from collections.abc import Iterator
@@ -44,6 +45,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 
 def pytest_configure(config: pytest.Config) -> None:
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        del os.environ[name]  # no test may reach the bucket, or the source of credentials, of whoever runs it
     if config.getoption("--forbid-skips"):
         config.pluginmanager.register(skips)
     if config.getoption("--durations"):

@@ -15,6 +15,7 @@ from run_plan import BUCKET
 
 from efface.base.errors import Unavailable
 from efface.bundle import founding
+from efface.bundle.stores.credentials import Keys
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.s3 import BucketStore
 from efface.bundle.stores.versions import Bucket
@@ -85,7 +86,7 @@ async def _has_bucket(machine: Machine) -> bool:
     plan = machine.plan
     if machine.role == "bucket":
         with contextlib.suppress(ArchiveError):
-            await Bucket(f"http://{plan.bucket}", BUCKET, "us-east-1", BUCKET, plan.bucket_secret, "").request(
+            await Bucket(f"http://{plan.bucket}", BUCKET, "us-east-1", Keys(BUCKET, plan.bucket_secret)).request(
                 "PUT", {}
             )
     with contextlib.suppress(ArchiveError):

@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 import rattler
 
+from efface.bundle.stores.credentials import Keys
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.s3 import BucketStore
 from efface.bundle.stores.versions import Bucket
@@ -89,7 +90,7 @@ def running(kind, folder, **settings):
 
 
 def bucket_of(environment, name):
-    return Bucket(environment["AWS_ENDPOINT_URL"], name, "us-east-1", KEY, SECRET, "")
+    return Bucket(environment["AWS_ENDPOINT_URL"], name, "us-east-1", Keys(KEY, SECRET))
 
 
 async def set_versioning(bucket, status):

@@ -18,6 +18,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from efface.bundle.stores import s3
+from efface.bundle.stores.credentials import Keys
 from efface.bundle.stores.lifecycle import harmful_rule
 from efface.bundle.stores.objects import ANCHOR, BALLAST, ArchiveError, Full, Unfit
 from efface.bundle.stores.proxies import proxy_for
@@ -142,7 +143,7 @@ async def test_a_proxys_refusal_does_not_show_its_password():
 
     async with await asyncio.start_server(refuse, "127.0.0.1") as proxy:
         address = f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
-        bucket = Bucket(f"https://{address}", "efface", "region", "key", "secret", "", f"http://me:hidden@{address}")
+        bucket = Bucket(f"https://{address}", "efface", "region", Keys("key", "secret"), f"http://me:hidden@{address}")
         with pytest.raises(ArchiveError, match="407") as failure:
             await bucket.versioning()
     assert "hidden" not in str(failure.value)

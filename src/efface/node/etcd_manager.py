@@ -4,18 +4,28 @@ import asyncio
 import os
 from multiprocessing.connection import Connection
 
-from efface.base.config.settings import NodeConfig
+from efface.base.config.settings import Member, NodeConfig
 from efface.base.net.rpc import Address
 from efface.base.net.tcp import open_network
 from efface.base.notices import Notices
-from efface.base.tasks import together
-from efface.cluster.etcd.binary import NoEtcd
+from efface.base.tasks import every, together
+from efface.cluster.etcd.binary import Binary, NoEtcd
 from efface.cluster.etcd.member import EraEnded, EtcdMember
 from efface.cluster.etcd.vigil import Vigil
 from efface.node import enrolment
 from efface.node.calls import Usage
 from efface.node.tls_check import WrongTls, require_peers_tls
 from efface.node.usage import Meter
+
+LOOK_S = 2.0
+
+
+def warn_of_old_etcd(notices: Notices, me: Member, running: Binary | None) -> None:
+    """No other machine can reach a node on loopback, and for such trials only an old etcd can be fetched."""
+    if running and running.past_end_of_life and not me.is_loopback:
+        notices.warning("old_etcd", running.past_end_of_life)
+    else:
+        notices.clear("old_etcd")
 
 
 async def run(config: NodeConfig, parent: Connection) -> None:
@@ -30,10 +40,13 @@ async def run(config: NodeConfig, parent: Connection) -> None:
         parent.recv()
         parent.send(member.disk_is_current)
 
+    async def judge_release() -> None:
+        warn_of_old_etcd(notices, config.me, member.binary)
+
     async def tend() -> None:
         await member.check_disk()
         asyncio.get_running_loop().add_reader(parent.fileno(), answer)
-        await together(member.run(), Vigil(config, notices, lambda: member.pid).run())
+        await together(member.run(), Vigil(config, notices, lambda: member.pid).run(), every(LOOK_S, judge_release))
 
     try:
         member = EtcdMember(config, network)

@@ -22,6 +22,7 @@ from xml.etree.ElementTree import ParseError
 
 from obstore.exceptions import BaseError
 
+from efface.bundle.stores.credentials import credentials_in, missing_variables
 from efface.bundle.stores.lifecycle import announced_rule, harmful_rule
 from efface.bundle.stores.objects import (
     ANCHOR,
@@ -52,7 +53,6 @@ LATE = timedelta(minutes=35)  # those 15 minutes, as many for a clock that is ah
 BALLAST_BYTES = 64 << 20
 ROOM_LASTS_S = 2.0
 
-_REQUIRED = ("AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
 _FULL = re.compile("QuotaExceeded|StorageFull|Insufficient ?Storage")  # in a server's refusal
 _FALSE_TAG = f'"{0:032}"'
 
@@ -62,7 +62,7 @@ class BucketStore:
         self.place = url
         # The library reads the first by itself and lets it win, so it is the one to check.
         endpoint = environment.get("AWS_ENDPOINT_URL_S3") or environment.get("AWS_ENDPOINT_URL", "")
-        if missing := [name for name in _REQUIRED if not {**environment, "AWS_ENDPOINT_URL": endpoint}.get(name)]:
+        if missing := ["AWS_ENDPOINT_URL"] * (not endpoint) + missing_variables(environment):
             raise ArchiveError(f"{url} needs {', '.join(missing)} in the environment")
         if not re.fullmatch(r"https?://[A-Za-z0-9.:\[\]_-]+(/[A-Za-z0-9./_-]*)?", endpoint):
             raise ArchiveError("AWS_ENDPOINT_URL and AWS_ENDPOINT_URL_S3 must be a URL such as https://HOST:PORT")
@@ -72,13 +72,10 @@ class BucketStore:
             endpoint,
             name,
             environment.get("AWS_REGION") or "us-east-1",
-            environment["AWS_ACCESS_KEY_ID"],
-            environment["AWS_SECRET_ACCESS_KEY"],
-            environment.get("AWS_SESSION_TOKEN", ""),
+            credentials_in(environment),
             proxy_for(endpoint, environment),
         )
-        with self._translated():
-            self._calls = Calls(bucket, self._prefix)
+        self._calls = Calls(bucket, self._prefix)
         self._sent_s = float("-inf")
         self._expired: set[str] = set()  # tombstones, which the next burial deletes
         self._probing = asyncio.Lock()

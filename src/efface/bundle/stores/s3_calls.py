@@ -10,13 +10,15 @@ from collections.abc import Awaitable, Callable, Mapping
 from datetime import datetime, timedelta
 from email.utils import parsedate_to_datetime
 from functools import cache
+from http import HTTPStatus
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 from xml.etree import ElementTree
 
 from obstore.exceptions import AlreadyExistsError, BaseError, NotModifiedError, PreconditionError
 from obstore.store import S3Store
 
-from efface.bundle.stores.versions import Answer, Bucket
+from efface.bundle.stores.credentials import Keys
+from efface.bundle.stores.versions import REFUSALS, Answer, Bucket
 
 if TYPE_CHECKING:
     from obstore.store import ClientConfig, S3Config
@@ -44,17 +46,18 @@ def _linger_at_exit() -> None:
 
 
 class _Library:
-    def __init__(self, bucket: Bucket, prefix: str) -> None:
+    def __init__(self, bucket: Bucket, prefix: str, keys: Keys) -> None:
         _linger_at_exit()
+        self.keys = keys
         options: ClientConfig = {"proxy_url": bucket.proxy} if bucket.proxy else {}
         options |= {"allow_http": bucket.endpoint.startswith("http://"), "timeout": timedelta(seconds=CALL_S)}
-        token: S3Config = {"session_token": bucket.session_token} if bucket.session_token else {}
+        token: S3Config = {"session_token": keys.session_token} if keys.session_token else {}
         self._s3 = S3Store(
             bucket.name,
             prefix=prefix or None,
             endpoint=bucket.endpoint,
-            access_key_id=bucket.access_key,
-            secret_access_key=bucket.secret_key,
+            access_key_id=keys.access_key,
+            secret_access_key=keys.secret_key,
             region=bucket.region,
             config=token,
             client_options=options,
@@ -153,16 +156,23 @@ class Calls:
     """An absent object raises FileNotFoundError. `get` and `put_if` give None if their condition is false."""
 
     def __init__(self, bucket: Bucket, prefix: str) -> None:
-        self._bucket, self._library, self._signed = bucket, _Library(bucket, prefix), _Signed(bucket, prefix)
+        self._bucket, self._prefix, self._signed = bucket, prefix, _Signed(bucket, prefix)
+        self._library: _Library | None = None
 
     async def make(self, call: Callable[[Caller], Awaitable[T]]) -> T:
-        if not self._bucket.is_skewed:
+        bucket = self._bucket
+        if not bucket.is_skewed:
+            keys = await bucket.credentials.current()
+            if self._library is None or self._library.keys != keys:
+                self._library = _Library(bucket, self._prefix, keys)
             try:
                 return await call(self._library)
             except (BaseError, OSError) as error:
-                if "403 Forbidden" not in str(error):  # the refusal of a HEAD has no body to say more
+                # The refusal of a HEAD has no body to say more.
+                if not any(f"{status} {HTTPStatus(status).phrase}" in str(error) for status in REFUSALS):
                     raise
-                await self._bucket.read_clock()
-                if not self._bucket.is_skewed:
-                    raise
+                if await bucket.credentials.after_refusal() == keys:
+                    await bucket.read_clock()
+                    if not bucket.is_skewed:
+                        raise
         return await call(self._signed)

@@ -18,10 +18,12 @@ from xml.etree import ElementTree
 import aiohttp
 from yarl import URL
 
+from efface.bundle.stores.credentials import Credentials, Keys
 from efface.bundle.stores.objects import ArchiveError, Unfit
 
 TIMEOUT_S = 30.0
 SKEWED_S = 600.0  # S3 refuses a request whose time is 15 minutes off
+REFUSALS = (400, 403)  # S3 gives the first for a session that has ended
 
 _CREDENTIALS = re.compile(r"(?<=://)[^/]*@")  # a proxy's refusal quotes its URL
 
@@ -38,12 +40,12 @@ class Answer(NamedTuple):
 
 @dataclass
 class Bucket:
+    SERVICE = "s3"
+
     endpoint: str
     name: str
     region: str
-    access_key: str = field(repr=False)
-    secret_key: str = field(repr=False)
-    session_token: str = field(repr=False)
+    credentials: Credentials
     proxy: str = field(default="", repr=False)
     ahead_s: float = 0.0  # of this machine's clock, as of its last answer here
 
@@ -108,18 +110,19 @@ class Bucket:
         headers: Mapping[str, str] | None = None,
         timeout_s: float = TIMEOUT_S,
     ) -> Answer:
-        """Signs by the bucket's clock, and once more if a refusal shows that it was mistaken. Raises OSError."""
+        """Signs by the bucket's clock, and once more if that or the keys prove out of date. Raises OSError."""
         text = "&".join(f"{name}={quote(value, safe='')}" for name, value in sorted(query.items()))
         url = URL(f"{self.endpoint.rstrip('/')}/{self.name}{key and '/' + quote(key)}?{text}", encoded=True)
         body_hash = (await asyncio.to_thread(hashlib.sha256, body) if body else hashlib.sha256()).hexdigest()
         for _ in range(2):
-            assumed_s = self.ahead_s
+            assumed_s, keys = self.ahead_s, await self.credentials.current()
+            signed = self._signed(keys, method, url, body_hash)
             try:
                 async with aiohttp.request(
                     method,
                     url,
                     data=io.BytesIO(body) if body else None,
-                    headers={"accept-encoding": "identity", **(headers or {}), **self._signed(method, url, body_hash)},
+                    headers={"accept-encoding": "identity", **(headers or {}), **signed},
                     allow_redirects=False,
                     proxy=self.proxy or None,
                     timeout=aiohttp.ClientTimeout(timeout_s),
@@ -129,22 +132,24 @@ class Bucket:
                     answer = Answer(response.status, response.headers, await response.read())
             except (aiohttp.ClientError, TimeoutError) as error:
                 raise OSError(_CREDENTIALS.sub("", str(error)) or "it does not answer") from error
-            if answer.status != 403 or abs(self.ahead_s - assumed_s) < SKEWED_S:
+            if answer.status not in REFUSALS or (
+                abs(self.ahead_s - assumed_s) < SKEWED_S and await self.credentials.after_refusal() == keys
+            ):
                 break
         return answer
 
-    def _signed(self, method: str, url: URL, body_hash: str) -> dict[str, str]:
+    def _signed(self, keys: Keys, method: str, url: URL, body_hash: str) -> dict[str, str]:
         """The headers of AWS Signature Version 4."""
         now = self.now().strftime("%Y%m%dT%H%M%SZ")
         headers = {"host": url.host_port_subcomponent or "", "x-amz-content-sha256": body_hash, "x-amz-date": now}
-        if self.session_token:
-            headers["x-amz-security-token"] = self.session_token
-        names, scope = ";".join(headers), [now[:8], self.region, "s3", "aws4_request"]
+        if keys.session_token:
+            headers["x-amz-security-token"] = keys.session_token
+        names, scope = ";".join(headers), [now[:8], self.region, self.SERVICE, "aws4_request"]
         lines = [f"{name}:{value}" for name, value in headers.items()]
         request = "\n".join([method, url.raw_path, url.raw_query_string, *lines, "", names, body_hash])
         claim = "\n".join(["AWS4-HMAC-SHA256", now, "/".join(scope), hashlib.sha256(request.encode()).hexdigest()])
-        signature = f"AWS4{self.secret_key}".encode()
+        signature = f"AWS4{keys.secret_key}".encode()
         for part in (*scope, claim):
             signature = hmac.digest(signature, part.encode(), "sha256")
-        fields = f"Credential={self.access_key}/{'/'.join(scope)}, SignedHeaders={names}, Signature={signature.hex()}"
+        fields = f"Credential={keys.access_key}/{'/'.join(scope)}, SignedHeaders={names}, Signature={signature.hex()}"
         return headers | {"authorization": f"AWS4-HMAC-SHA256 {fields}"}

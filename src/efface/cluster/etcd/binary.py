@@ -16,6 +16,7 @@ log = logging.getLogger(__name__)
 OLDEST_VERSION = (3, 4)  # the first with learners
 DIVERGING = ((3, 5, 0), (3, 5, 1), (3, 5, 2))  # after a crash their members can disagree, even on a compare-and-swap
 STEPPING_STONE = (3, 5, 26)  # mends the list of members, which 3.6 would read with removed ones and learners in it
+OLDEST_SUPPORTED = (3, 5)  # by etcd's makers, who ended 3.4 in June 2026
 TESTED_VERSION = (3, 4, 16)
 TESTED_SHA256 = {"x86_64": "0ecaf7feef2caa0eb0d9f7fb5054c40a54d269167020ec870f8697617361e8a4"}
 FETCH_TIMEOUT_S = 300
@@ -40,6 +41,17 @@ class Binary(NamedTuple):
     path: str
     version: Minor
     patch: int = 0
+
+    @property
+    def past_end_of_life(self) -> str:
+        """A warning, or nothing."""
+        if self.version >= OLDEST_SUPPORTED:
+            return ""
+        return (
+            f"it runs etcd {dotted((*self.version, self.patch))}, which gets no more security fixes. Put etcd"
+            f" {dotted((self.version[0], self.version[1] + 1))} on PATH, as Debian 13's etcd-server does, and restart"
+            " the nodes one at a time"
+        )
 
 
 def find_etcd(etcd_bin: str | None, cluster: Minor | None = None, is_mended: bool = False) -> Binary:

@@ -65,6 +65,7 @@ class EtcdMember:
         self._to_found: ControlSet | None = None
         self._is_held = False
         self._etcd: Running | None = None
+        self._binary: Binary | None = None
         self._registrar: Registrar | None = None
         self._to_bar = Roll()
         self._restart: tuple[float, set[str]] = 0.0, set()  # when it should be over, and the voters before it
@@ -78,6 +79,11 @@ class EtcdMember:
     def pid(self) -> int | None:
         """Of the etcd process, while one runs."""
         return self._etcd.pid if self._etcd else None
+
+    @property
+    def binary(self) -> Binary | None:
+        """Of the etcd process, while one runs."""
+        return self._binary if self._etcd else None
 
     @property
     def disk_is_current(self) -> bool:
@@ -248,8 +254,8 @@ class EtcdMember:
     ) -> None:
         """Runs etcd until it ends, must start again, or is found to be a member no longer."""
         founding = self._notes.seat is Seat.FOUNDING
-        async with run_etcd(await self._find_binary(), self._config, peers, founding, self._era) as etcd:
-            self._etcd = etcd
+        async with run_etcd(binary := await self._find_binary(), self._config, peers, founding, self._era) as etcd:
+            self._etcd, self._binary = etcd, binary
             tending = asyncio.create_task(self._tend(registrar, upkeep, etcd, joining_as))
             try:
                 await asyncio.wait([etcd.ended, tending], return_when=asyncio.FIRST_COMPLETED)
