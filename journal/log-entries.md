@@ -48,7 +48,7 @@ Three clusters of four stores and two servers a node ran at the same time on two
   and catching up by messages cost three where sleeping saved two. The ring is what makes sleeping pay.
 - **A fixed gap.** With 2,000 erasures on a small cluster, gaps of 0, 25, 50 and 75 ms took 34 to 39, 18 to 23, 14 to 16 and 12 to 16 CPU-s,
   at a `blocked` p99 of about 50, 42, 70 and 97 ms. A fixed 50 ms gave 135 and 228 ms at full size. So the gap follows the mean and the
-  deviation of the time to settle, and is never under 25 ms.
+  deviation of the time to settle, and entries are at least 25 ms apart. (At first each erasure's own wait was at least 25 ms, which a [slow bundle](recovery-log.md) only added to its time.)
 - **Telling a burst by its rate.** One client that sends erasures in turn reaches 64 a second by itself, and then only waits longer.
   Overlap is what shows that waiting can gain anything. A hold also ends when no erasure has come for 25 ms, since a few threads that
   each wait for their answer send no more.

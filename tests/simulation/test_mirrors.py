@@ -16,7 +16,7 @@ from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import Backup, running_on
 from tests.simulation.mirror_faults import place_away, unsettled
 from tests.simulation.plain import record
-from tests.simulation.restoring import destroy, restore
+from tests.simulation.restoring import as_input, destroy, restore
 from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
 from tests.simulation.test_following import deletion
 
@@ -250,3 +250,18 @@ async def test_a_node_with_no_majority_finds_a_revocation_that_only_the_mirror_h
 async def is_revoked(world, token_id):
     log = world.machines["n3"].ends[Address("n3", "log")]
     return await world.loop.start(log.process, log.handlers[IsRevoked](IsRevoked(token_id)))
+
+
+@simulated(bundle_mirrors=FOLDER)
+async def test_a_restore_from_old_folders_with_no_bundle_keeps_the_erasures_that_a_mirror_has(shop):
+    world = shop.world
+    await joined(shop)
+    await asyncio.sleep(15)
+    backup = Backup(world)
+    await shop.erase("p0")
+    destroy(world)
+    shop.bundle.objects.clear()
+    world.trusts_backups = True
+    await restore(shop.clients, (None, 0), folders=as_input(world, backup, without=["bundle"]))
+    await reach("the restored cluster", lambda: shop.text("r1"))
+    assert not await shop.text("r0")

@@ -142,7 +142,8 @@ class Remains:
             others = [*others, earlier := LocalLog(apsw.Connection(""))]
             for part in parts:
                 earlier.append([(c.decode(raw), raw) for raw in await read_log_part(self.site.bundle, part)])
-        strays = await runs.strays(self._holder, whole := self.whole_tail, self._runs)
+        recorded = self._runs if self.tail else self.recorded.runs  # a mirror may have outlasted the bundle
+        strays = await runs.strays(self._holder, whole := self.whole_tail, recorded)
 
         def noted_after(position: int, link: bytes) -> list[bytes]:
             """They must not make an old copy of the bundle look like the present one."""
