@@ -27,6 +27,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Certificates and their log](certificates.md)
 - [Purging in batches](purge-batching.md)
 - [A cheaper purge](cheap-purges.md)
+- [Rebuilding first, and overwriting in turns](purging-in-turns.md)
+- [Purging small slices in groups](purging-in-groups.md)
 - [One scheduler for background work](scheduler.md)
 - [What a burst costs outside the stores](outside-the-stores.md)
 - [One person, many spellings](spellings.md)

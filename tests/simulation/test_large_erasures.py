@@ -1,6 +1,7 @@
 """An erasure of very many records is applied in steps, and only its own tenant waits for them."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -13,12 +14,14 @@ from efface.cluster.control.follower import StateFollower
 from efface.engine.slice import Slice
 from efface.erasure import census
 from efface.node.context import BOARD_BYTES
+from efface.shard import previews
 from efface.shard.calls import TakeRecords
 from efface.shard.hiding import Hiding
 from tests.set_up import need
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import reach, simulated
 from tests.simulation.steps import calls_by_step
+from tests.simulation.test_rebuild_costs import spy
 
 NAMES = [f"r{n}" for n in range(12)]
 
@@ -240,3 +243,35 @@ async def test_a_call_that_is_under_way_takes_no_record_of_the_person_for_living
     for name in NAMES:
         await shop.certificate(later := await shop.erase(f"with {name}"))
         assert (await shop.ask("get_erasure", id=later)).found is None
+
+
+@pytest.mark.parametrize("call", ["preview", "erase"])
+def test_the_steps_for_a_large_person_give_way_to_another_tenants_writes(call, monkeypatch):
+    sleep, hide_some, is_shared, paces, in_the_way = asyncio.sleep, Slice.hide_some, previews._is_shared, [], []
+
+    def noted(step):
+        return lambda *given: (in_the_way.append(paces[0]._gives_way()), step(*given))[1]
+
+    async def keep_writing(tenant):
+        for number in itertools.count():
+            await tenant.store(record(f"new{number}", "text"))
+            await sleep(0.05)
+
+    @simulated(nodes=1)
+    async def check(shop):
+        with spy(Slice, "admit") as admit:
+            await shop.store(*(s.Record(f"r{n}", ["ann"]) for n in range(600)))
+        paces.append(admit.call_args.args[0].context.env.pace)
+        monkeypatch.setattr(asyncio, "sleep", lambda delay_s: sleep(delay_s or 0.001))  # so that steps take time
+        writing = shop.world.spawn(keep_writing(shop.other("other")))
+        await shop.ask(call, (s.Preview if call == "preview" else s.Erase)([s.Target("ann")]))
+        await shop.found("anything")
+        writing.cancel()
+        assert len(in_the_way) > 250 and not any(in_the_way[1:])
+
+    monkeypatch.setattr("efface.engine.slice.HIDDEN_AT_ONCE", 2)
+    monkeypatch.setattr("efface.engine.slice.STEP_HIDDEN", 2)
+    monkeypatch.setattr(previews, "HEADS_A_STEP", 2)
+    monkeypatch.setattr(Slice, "hide_some", noted(hide_some))
+    monkeypatch.setattr(previews, "_is_shared", noted(is_shared))
+    check()
