@@ -28,4 +28,5 @@
 - **It came back** at 0.3.0, with neighbours' writes over 750 ms. The steps of hiding, of previews and of pages ran outside the scheduler, so a write met one in each of its turns.
   They now give way to small writes, as large writes do ([scheduler.md](../scheduler.md)). In one run each on four crowded cores, the slowest write
   beside the preview, the page and the erasure fell from 609, 1,059 and 956 ms to 239, 414 and 699. The tenant's own first search rose from 4.2 to 9.5 s.
-- **Left.** One native call still lists the person's keys, at the erasure and a few times in its purge.
+- **Left.** One native call still lists the person's keys, in her count and a few times in her purge.
+- **It came back,** since the steps [did not give way to writes](../purging-in-groups.md#a-very-large-person).
