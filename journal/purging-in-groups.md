@@ -48,6 +48,8 @@ The first rule called a disk roomy if a tenth was free. On a small disk that is 
 
 - **Cold caches seemed to be most of a scan's cost,** since a thread came to each from a sleep. In a group it gained only about a quarter on real nodes. It is 120 calls of numpy on a hundred slots.
 - A seventh of a first scan was reading the hole that is kept for index frames. It now skips that. The gain was within the noise.
+- Small runs hid the rest of that. At full size, where a hot tenant fills some of the room during the purge, two fifths of the scans' time with the interpreter's lock was in the function that reads a table,
+  probably to strip the zeros off megabytes of that room. It now strips one block. This was not timed again at full size.
 
 ## Not built
 

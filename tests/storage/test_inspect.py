@@ -12,7 +12,7 @@ from efface.base.disk import Disk, RealDisk
 from efface.base.items import ArtifactDetail, Head, Item, Kind, encode_detail
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
-from efface.engine.storage.inspect import Findings
+from efface.engine.storage.inspect import Findings, _written_bytes
 from efface.engine.storage.reader import ChunkReader
 from efface.engine.storage.segment_store import SegmentStore
 from tests.fakes.disk import MemoryDisk
@@ -231,3 +231,11 @@ async def test_a_blank_range_is_read_once_and_a_new_one_is_not_taken_on_trust() 
     await segment_store.shred()
     disk.write(path, end, b"left")
     assert [(await look()).leftovers for _ in range(2)] == [1, 1]
+
+
+@pytest.mark.parametrize("written", [(), (100,), (4095,), (4096,), (100, 70_000), (100, 3_000_000), (3_999_999,)])
+def test_the_room_for_index_frames_is_measured_to_its_last_byte_across_holes(disk, written):
+    disk.create("file")
+    for at in 99, *written, 4_000_000:
+        disk.write("file", at, b"x")
+    assert _written_bytes(disk, "file", 100, 4_000_000) == max(written, default=99) - 99
