@@ -319,6 +319,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A store went back unnoticed](restored_table_keeps_erased_rows.md)
 - [Three gaps in the retraction of a refused write's subjects](retraction_gaps.md)
 - [A restore removed a living roll-up whose parent's former record was erased](rollup_goes_with_erased_former_parent.md)
+- [A purge during a restore could drop a roll-up for good](purge_before_replay_drops_roll_up.md)
 - [A salvage of the snapshots dropped the copies of writes](salvage_drops_carbons.md)
 - [A repeated restore forgot that the first rested on the operator's word](second_restore_drops_the_word.md)
 - [A shard that had gone back deleted a later post from every later restore](second_restore_lacks_artifact.md)

@@ -5,6 +5,8 @@ from unittest.mock import patch
 import pytest
 
 from efface.api import schemas as s
+from efface.engine.purge import purge
+from efface.shard.facts import replay
 from efface.snapshots.erase.purge import _Search
 from tests.set_up import need
 from tests.simulation.archive import words_in_snapshots
@@ -259,6 +261,31 @@ async def test_a_roll_up_awaits_a_replaced_roll_up_whose_former_parents_are_eras
         await shop.certificate(await shop.erase(f"of {parent}"))
     await shop.work(2 * REFRESH_S)
     assert not remains_on_disks(shop, "canary")
+    await over(shop, "week", "friday")
+    await shop.work(2 * REFRESH_S)
+    assert await shop.text("month") == "canary"
+
+
+@simulated()
+async def test_a_purge_before_the_facts_are_replayed_leaves_a_roll_up_whose_parent_was_replaced(shop, monkeypatch):
+    lacking = replay._lacking
+
+    async def after_a_purge(primary):
+        for slice_ in primary.replica.slices():
+            slice_.admit(slice_.copies(list(slice_.catalog.artifact_keys)))  # which hides the orphans again
+            await purge(slice_)
+        return await lacking(primary)
+
+    await post_month(shop)
+    await shop.store(posted("friday", "c", "friday"))
+    taken = await shop.snapshot()
+    await over(shop, "week", "friday")
+    for parent in DAYS.values():
+        await shop.certificate(await shop.erase(f"of {parent}"))
+    await shop.work(10 * REFRESH_S)
+    monkeypatch.setattr(replay, "_lacking", after_a_purge)
+    await restored(shop, taken)
+    await shop.work(2 * REFRESH_S)
     await over(shop, "week", "friday")
     await shop.work(2 * REFRESH_S)
     assert await shop.text("month") == "canary"
