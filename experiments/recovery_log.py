@@ -83,7 +83,7 @@ def main(seconds):
                     for each in patches:
                         patched.enter_context(each)
                     print(len(places), name, uvloop.run(measure(places, 120, 300, seconds)), flush=True)
-        for rate, size in (500, 300), (500, 7000), (5000, 300), (20_000, 300):
+        for rate, size in (500, 300), (500, 7000), (5000, 300):
             print(f"{rate} of {size} bytes:", uvloop.run(measure(both, rate, size, seconds / 2)), flush=True)
 
 

@@ -121,3 +121,9 @@ def test_a_bucket_with_an_endpoint_of_its_own_gets_no_general_key():
     assert found == {"AWS_ENDPOINT_URL": "https://two", "AWS_ACCESS_KEY_ID": "b", "no_proxy": "*"}
     with pytest.raises(ArchiveError, match="AWS_SESSION_TOKEN"):
         environment_for("s3://my-2nd.b/x", general | own | {"AWS_SESSION_TOKEN": "t"})
+
+
+@pytest.mark.timeout(20)
+def test_a_peek_at_a_tail_that_hangs_does_not_wait(tmp_path):
+    os.mkfifo(tmp_path / "tail")
+    assert not bundle_in(tmp_path).store.peek("tail", 256)

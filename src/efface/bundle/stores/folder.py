@@ -133,7 +133,7 @@ class FolderStore:
         if not self._is_on_own_disk:
             return None
         try:
-            fd = os.open(f"{self.place}/{name}", os.O_RDONLY | os.O_NOATIME)  # noting the access could wait
+            fd = os.open(f"{self.place}/{name}", os.O_RDONLY | os.O_NOATIME | os.O_NONBLOCK)  # or it could wait
             try:
                 return os.read(fd, size)
             finally:

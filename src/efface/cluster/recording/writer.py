@@ -103,7 +103,12 @@ class Writer:
 
     def _begin(self) -> None:
         self._begun_s = now_s()
-        self._running[asyncio.create_task(self._send(self._queue.popleft()))] = self._begun_s
+        self._running[task := asyncio.create_task(self._send(self._queue.popleft()))] = self._begun_s
+        task.add_done_callback(self._end)
+        self._stir()
+
+    def _end(self, task: asyncio.Task[None]) -> None:
+        del self._running[task]
         self._stir()
 
     async def _send(self, batch: _Batch) -> None:
@@ -120,9 +125,7 @@ class Writer:
         finally:
             if hedge:
                 hedge.cancel()
-            del self._running[asyncio.current_task()]  # type: ignore[arg-type]
         batch.end(failure)
-        self._stir()
 
     def _note_time(self, took_s: float) -> None:
         """It follows the median, which a few late writes do not move."""
