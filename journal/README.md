@@ -157,6 +157,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Machines that fail
 
 - [A node that half works](sick-nodes.md)
+- [Nodes as pods](kubernetes.md)
 - [Finding a slow node, and going round it](slow-nodes.md)
 - [Other tenants beside an import](neighbours.md)
 - [Service after a stall](thaw.md)

@@ -26,6 +26,7 @@ COMPUTED |= {"shard", "simulation", "storage", "test_models.py"}
 SERIAL = "upgrade"
 # These files take minutes, and their tests share no fixture. They go first, and each test goes to any free worker.
 LONG = (
+    "deploy/test_pods.py",
     "cluster/test_damaged_folders.py",
     "chaos/test_runs.py",
     "cluster/test_membership.py",
@@ -37,7 +38,8 @@ LONG = (
     "cluster/test_heavy_previews.py",
 )
 # These have files that keep one worker for a minute or more. Started last, each would leave the other workers idle.
-SLOW = ("outside", "cluster", "chaos", "bench", "snapshots", "docs", "fuzz", "etcd", "console", "known_bugs", "client")
+SLOW = ("deploy", "outside", "cluster", "chaos", "bench", "snapshots", "docs", "fuzz", "etcd", "console", "known_bugs")
+SLOW += ("client",)
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

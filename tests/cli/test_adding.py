@@ -21,6 +21,7 @@ def test_the_folder_of_a_node_that_may_have_been_admitted_is_kept(refusal, is_ke
     monkeypatch.setattr(membership, "_client", lambda *_, **__: client)
     written = mock.Mock(return_value=mock.MagicMock(folder=folder))
     monkeypatch.setattr(membership, "layout", mock.MagicMock(layout, add_node=written))
+    monkeypatch.setattr(membership, "_full_address", lambda _client, _folder, given: given)
     for name in "_await_second_signer", "_introduce":
         monkeypatch.setattr(membership, name, mock.Mock())
     with pytest.raises(refusal):

@@ -1,12 +1,13 @@
 """Commands that make a cluster's folder and run its nodes."""
 
 import asyncio
+import itertools
 import os
 from pathlib import Path
 
 import click
 
-from efface.base.config import layout, pki
+from efface.base.config import kubernetes, layout, pki
 from efface.base.config.exposure import unencrypted
 from efface.base.config.places import unshared_places
 from efface.base.config.settings import NODE_FILE, ConfigError, NodeConfig, load, parse_settings
@@ -31,15 +32,33 @@ _settings = click.option(
 
 @click.command()
 @folder_argument
-@click.option(
-    "--node", "addresses", metavar="HOST:PORT[@ZONE]", multiple=True, required=True, help="Once for each node."
-)
+@click.option("--node", "addresses", metavar="HOST:PORT[@ZONE]", multiple=True, help="Once for each node.")
+@click.option("--kubernetes", "namespace", metavar="NAMESPACE", help="Instead of --node: run there, by deploy/helm.")
+@click.option("--nodes", type=click.IntRange(3, 999), help=f"With --kubernetes: how many.  [default: {DEFAULT_NODES}]")
+@click.option("--zone", "zones", multiple=True, help="With --kubernetes: a zone to spread them over. Repeatable.")
 @_shards
 @_settings
-def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tuple[str, ...]) -> None:
+def init(
+    folder: Path,
+    addresses: tuple[str, ...],
+    namespace: str | None,
+    nodes: int | None,
+    zones: tuple[str, ...],
+    shards: int | None,
+    pairs: tuple[str, ...],
+) -> None:
     """Write a new cluster's settings and credentials to DIR. Starts nothing."""
+    if bool(addresses) == (namespace is not None):
+        raise click.UsageError("give either --node, once for each node, or --kubernetes")
+    if addresses and (nodes or zones):
+        raise click.UsageError("--nodes and --zone go with --kubernetes")
     with reading_input():
-        configs = layout.init_cluster(folder, addresses, shards, split_settings(pairs))
+        settings = split_settings(pairs)
+        if namespace is not None:
+            numbered = zip(range(1, 1 + (nodes or DEFAULT_NODES)), itertools.cycle(zones or [""]))
+            addresses = tuple(kubernetes.address(namespace, f"n{number}", zone) for number, zone in numbered)
+            settings = kubernetes.settings_for_pods(settings)
+        configs = layout.init_cluster(folder, addresses, shards, settings)
     for text in unencrypted(configs[0].settings, configs[0].founders):
         click.echo(f"Warning: {text}.", err=True)
     if text := unshared_places(configs[0].founders, configs[0].written_places):
@@ -48,10 +67,24 @@ def init(folder: Path, addresses: tuple[str, ...], shards: int | None, pairs: tu
         _allow_founding(configs[0])
     except Unavailable as failure:
         click.echo(f"Warning: {failure}.", err=True)
-    for config in configs:
-        click.echo(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")
+    if not hand_over_manifests(folder):
+        for config in configs:
+            click.echo(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")
     click.echo(f"Clients connect with {folder / layout.CLIENT_FILE}.")
     click.echo(f"Keep {folder / 'recovery.key'} offline: a lost cluster cannot be restored without it.")
+
+
+def hand_over_manifests(folder: Path) -> bool:
+    """Writes them, and says how to apply them. False if the cluster is not on Kubernetes."""
+    if not (namespace := kubernetes.write_manifests(folder)):
+        return False
+    place = folder / kubernetes.FOLDER
+    click.echo("Apply the nodes' Secrets, and then the chart, with your own values in MINE.yaml:")
+    click.echo(f"  kubectl apply --server-side -f {place / kubernetes.SECRETS_FILE}")
+    click.echo(
+        f"  helm upgrade --install efface deploy/helm -n {namespace} -f {place / kubernetes.VALUES_FILE} -f MINE.yaml"
+    )
+    return True
 
 
 def _allow_founding(config: NodeConfig) -> None:
@@ -145,7 +178,8 @@ def rotate_certs(folder: Path) -> None:
     for config in layout.load_nodes(folder):
         expiry = pki.issue(config.folder.parent, config.me)
         click.echo(f"{config.me.name}: node.key and node.pem renewed until {expiry:%Y-%m-%d}")
-    click.echo("Copy both files to each node's machine. The nodes take them up as they run.")
+    if not hand_over_manifests(folder):
+        click.echo("Copy both files to each node's machine. The nodes take them up as they run.")
 
 
 @cluster.command("trust-backup")

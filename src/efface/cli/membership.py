@@ -11,13 +11,13 @@ from urllib.parse import urlsplit
 import click
 
 from efface.api import schemas as s
-from efface.base.config import layout
+from efface.base.config import kubernetes, layout
 from efface.base.config.authority import public_key_of
 from efface.base.config.places import DOES_NOT_JOIN
-from efface.base.config.secrets_file import SecretsFile
+from efface.base.config.secrets_file import AUDIT_KEY_LABEL, CERTIFICATE_SECRET_LABEL, STILL_HOLDS, SecretsFile
 from efface.base.config.settings import NODE_FILE, ConfigError, Member, load, parse_member
 from efface.base.errors import Refused, Unavailable
-from efface.cli.cluster import cluster, folder_argument
+from efface.cli.cluster import cluster, folder_argument, hand_over_manifests
 from efface.cli.keys import publish_changes, publish_key, rotate_keys, unlock
 from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import counted, printable, remark, say
@@ -31,7 +31,7 @@ from efface.placement.plan import COMPARING
 POLL_S = 0.5
 START_S = 45.0  # for a node that was started just before the next is added
 
-address_argument = click.argument("address", metavar="HOST:PORT[@ZONE]")
+address_argument = click.argument("address", metavar="HOST:PORT[@ZONE]", default="")
 wait_option = click.option("--wait", is_flag=True, help="Show progress until every replica is in its new place.")
 
 cluster.add_command(rotate_keys)
@@ -45,8 +45,12 @@ cluster.add_command(recover)
 @address_argument
 @wait_option
 def add(folder: Path, address: str, wait: bool) -> None:
-    """Admit one more node, and write its folder in DIR. It gets its share once it is started."""
+    """Admit one more node, and write its folder in DIR. It gets its share once it is started.
+
+    On Kubernetes, give no address, or only @ZONE.
+    """
     with _client(folder) as client:
+        address = _full_address(client, folder, address)
         name = _admit(client, folder, address, replaces="")
     if wait:
         _follow(folder, lambda nodes: name in nodes and nodes[name].state == "active", until_even=True)
@@ -65,6 +69,7 @@ def remove(folder: Path, name: str, yes: bool, wait: bool) -> None:
             if not yes:
                 confirm(f"The cluster has not admitted {name}. Delete {folder / name}?")
             shutil.rmtree(folder / name)
+            kubernetes.write_manifests(folder)
             say(f"The cluster has not admitted {name}, so only its folder is deleted.")
             return
         # The cluster no longer lists a node that it has removed, and DIR may not know that yet.
@@ -76,8 +81,7 @@ def remove(folder: Path, name: str, yes: bool, wait: bool) -> None:
         _bring_up_to_date(client, folder)
     say(f"{name} is being removed. If it is running, leave it until it stops by itself.")
     _tell_of_bundle(name)
-    if wait:
-        _follow_removal(folder, name)
+    _see_off(folder, name, wait)
 
 
 @cluster.command()
@@ -87,8 +91,12 @@ def remove(folder: Path, name: str, yes: bool, wait: bool) -> None:
 @yes_option
 @wait_option
 def replace(folder: Path, name: str, address: str, yes: bool, wait: bool) -> None:
-    """Add a node, in NODE's zone unless another is given, and remove NODE once it has started. NODE may be dead."""
+    """Add a node, in NODE's zone unless another is given, and remove NODE once it has started. NODE may be dead.
+
+    On Kubernetes, give no address, or only @ZONE.
+    """
     with _client(folder) as client:
+        address = _full_address(client, folder, address)
         node = _find(client.cluster(), folder, name)
         _tell_of_wait(client, name)
         if not yes:
@@ -96,8 +104,36 @@ def replace(folder: Path, name: str, address: str, yes: bool, wait: bool) -> Non
         _admit(client, folder, f"{address}@{node.zone}" if node.zone and "@" not in address else address, name)
     say(f"{name} will then be removed. If it is running, leave it until it stops by itself.")
     _tell_of_bundle(name)
-    if wait:
-        _follow_removal(folder, name)
+    _see_off(folder, name, wait)
+
+
+@cluster.command("write-manifests")
+@folder_argument
+@click.option("--offline", is_flag=True, help="Ask no node, and write what DIR holds.")
+def write_manifests(folder: Path, offline: bool) -> None:
+    """Write DIR/kubernetes anew, without the nodes that have left and the keys that the nodes have shared out.
+
+    A node cannot overwrite a key in its Secret, so run this when `efface status` asks for it.
+    """
+    if not kubernetes.workload_of(layout.load_nodes(folder)[0].me):
+        raise ConfigError(f"the cluster in {folder} was not made with `efface init --kubernetes`")
+    if not offline:
+        with _client(folder) as client:
+            now = client.cluster()
+            _drop_shared_keys(folder, now.warnings)
+            _introduce(folder, now.nodes)
+            _bring_up_to_date(client, folder)
+    hand_over_manifests(folder)
+
+
+def _drop_shared_keys(folder: Path, warnings: list[str]) -> None:
+    """Does in DIR just what each node has tried to do in its own folder."""
+    drops = {AUDIT_KEY_LABEL: SecretsFile.seal_audit_key, CERTIFICATE_SECRET_LABEL: SecretsFile.drop_certificate_secret}
+    for config in layout.load_nodes(folder):
+        for label, drop in drops.items():
+            if any(f"{STILL_HOLDS} {label}" in text and config.me.name in _nodes_of(text) for text in warnings):
+                drop(SecretsFile(config.folder))
+                say(f"The Secret of {config.me.name} is rid of {label}.")
 
 
 @cluster.command("give-up")
@@ -205,6 +241,24 @@ def _is_at(member: Member, asked: Member) -> bool:
     return member == Member(member.name, asked.host, asked.port, asked.zone)
 
 
+def _full_address(client: Client, folder: Path, given: str) -> str:
+    """A pod's address follows from its node's name. After a failure it is that of the folder which was written."""
+    configs = layout.load_nodes(folder)
+    if not (workload := kubernetes.workload_of(configs[0].me)):
+        if not given:
+            raise click.UsageError("give the new node's HOST:PORT[@ZONE]")
+        return given
+    if given[:1] not in ("", "@"):
+        raise click.UsageError("this cluster is on Kubernetes, so give no address, or only @ZONE")
+    nodes, urls = client.cluster().nodes, _urls(folder)
+    running = {node.name for node in nodes if node.state != "added"}
+    unfinished = (one.me for one in configs if one.me.name not in running and one.me.url(one.settings.tls) not in urls)
+    if written := next(unfinished, None):
+        return kubernetes.address(workload.namespace, written.name, written.zone)
+    known = [*(config.me for config in configs), *(_member(node) for node in nodes if node.control)]
+    return kubernetes.address(workload.namespace, layout.next_name(folder, known)) + given
+
+
 def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
     """Running it again after a failure finds the folder that it wrote, and asks for the same node."""
     asked = parse_member("", address)
@@ -227,8 +281,10 @@ def _admit(client: Client, folder: Path, address: str, replaces: str) -> str:
             shutil.rmtree(config.folder)
         raise
     layout.set_urls(folder, [*_urls(folder), me.url(config.settings.tls)])
-    say(f"Added {me.name}. Copy {folder / me.name} to its machine, and start it with: efface node {folder / me.name}")
+    start = f" Copy {folder / me.name} to its machine, and start it with: efface node {folder / me.name}"
+    say(f"Added {me.name}." + ("" if kubernetes.workload_of(me) else start))
     _bring_up_to_date(client, folder)
+    hand_over_manifests(folder)
     return me.name
 
 
@@ -273,9 +329,9 @@ def _is_outgoing(keys: s.Keys, name: str) -> bool:
     return name in keys.nodes and keys.nodes[name].outgoing
 
 
-def _introduce(folder: Path, known: list[s.Node], new: Member) -> None:
+def _introduce(folder: Path, known: list[s.Node], *new: Member) -> None:
     """A machine that is rebuilt from DIR must not found the cluster again, and must find the present nodes."""
-    peers = list(dict.fromkeys([*(_member(node) for node in known if node.control), new, *map(_member, known)]))
+    peers = list(dict.fromkeys([*(_member(node) for node in known if node.control), *new, *map(_member, known)]))
     have_run = {node.name for node in known if node.state != "added"}
     for config in layout.load_nodes(folder):
         history.introduce(config, peers, config.me.name in have_run)
@@ -326,6 +382,18 @@ def _destroy_copy_of_key(folder: Path, public_key: bytes) -> None:
 
 def _tell_of_bundle(name: str) -> None:
     say(f"Then withdraw its access to the recovery bundle. With {name}'s folder, a writer there can mislead a restore.")
+
+
+def _see_off(folder: Path, name: str, wait: bool) -> None:
+    if wait:
+        _follow_removal(folder, name)
+    if (folder / name / NODE_FILE).exists() and (workload := kubernetes.workload_of(load(folder / name).me)):
+        if wait:
+            hand_over_manifests(folder)
+        else:
+            say(f"Once {name} has left, run `efface cluster write-manifests {folder}`, and apply what it writes.")
+        say(f"Then delete the Secret of {name}, whose key can still sign, and its volume:")
+        say(f"  kubectl delete -n {workload.namespace} secret/{workload.name} pvc/{workload.claim}")
 
 
 def _follow_removal(folder: Path, name: str) -> None:

@@ -155,8 +155,7 @@ def add_node(
     if control:
         template = msgspec.structs.replace(template, founders=list(control), control=[one.name for one in control])
     known = [*template.founders, *(node.me for node in nodes)]
-    names = [*(member.name for member in known), *_removed(root)]
-    member = parse_member(f"n{max(int(name[1:]) for name in names if name[1:].isdecimal()) + 1}", address)
+    member = parse_member(next_name(root, known), address)
     _check_ports([*(node.me for node in nodes), member])
     if not template.settings.tls and not member.is_loopback and all(one.is_loopback for one in known):
         raise ConfigError(f"this cluster runs on loopback without TLS, so a node at {member.host} cannot join it")
@@ -171,6 +170,11 @@ def add_node(
             certificate_secret=authority.certificate_secret(key) if encrypt and not has_secret else b"",
         )
     return _write_node(template.folder.parent, for_newcomer(template), member, seed)
+
+
+def next_name(root: Path, known: Sequence[Member]) -> str:
+    names = [*(member.name for member in known), *_removed(root)]
+    return f"n{max(int(name[1:]) for name in names if name[1:].isdecimal()) + 1}"
 
 
 def for_newcomer(config: NodeConfig) -> NodeConfig:
@@ -194,14 +198,18 @@ def set_urls(root: Path, urls: Sequence[str]) -> None:
     write_file(root / CLIENT_FILE, msgspec.toml.encode(client | {"urls": list(dict.fromkeys(urls))}), secret=True)
 
 
-def load_nodes(root: Path) -> list[NodeConfig]:
-    """Every node that has a folder under `root` and has not been removed, in order."""
-    removed = _removed(root)
+def load_nodes(root: Path, *, with_leaving: bool = False) -> list[NodeConfig]:
+    """Every node that has a folder under `root` and has not been removed, in order.
+
+    `with_leaving` adds the removed ones whose folders still have their keys.
+    """
+    removed = [] if with_leaving else _removed(root)
     folders = [path.parent for path in root.glob(f"n*/{NODE_FILE}") if path.parent.name[1:].isdecimal()]
     folders = [folder for folder in folders if folder.name not in removed]
     if not folders:
         raise ConfigError(f"{root} holds no node folders: give the folder that `efface init` wrote")
-    return [load(folder) for folder in sorted(folders, key=lambda folder: int(folder.name[1:]))]
+    configs = map(load, sorted(folders, key=lambda folder: int(folder.name[1:])))
+    return [config for config in configs if not (with_leaving and config.is_removed)]
 
 
 def _removed(root: Path) -> list[str]:

@@ -17,6 +17,8 @@ from efface.base.config import audit_key
 from efface.base.config.settings import SECRETS_FILE, SECRETS_FORMAT, ConfigError, NodeConfig, checksum, load
 
 SECTOR_BYTES = 512
+STILL_HOLDS = "its folder still holds"  # begins a node's warning, once the keepers can give that key back
+AUDIT_KEY_LABEL, CERTIFICATE_SECRET_LABEL = "the audit key", "the certificate secret"
 _SEALED_TABLE = b"\n[sealed]"
 
 
@@ -33,6 +35,8 @@ class SecretsFile:
         self.seal_audit_key()
 
     def drop_certificate_secret(self) -> None:
+        if not self._read().certificate_secret:
+            return
         with self._locked() as (file, config):
             if config.certificate_secret:
                 dropped = replace(config, certificate_secret=b"")
@@ -40,6 +44,8 @@ class SecretsFile:
 
     def seal_audit_key(self) -> None:
         """Leaves only the sealed form of the key. After a crash the file has the key, that form, or both."""
+        if not self._read().audit_key:
+            return
         with self._locked() as (file, config):
             if not config.audit_key:
                 return
@@ -55,9 +61,14 @@ class SecretsFile:
             _write(file, len(text), b" " * (-len(text) % SECTOR_BYTES) + table)
             _write(file, 0, changed)
 
+    def _read(self) -> NodeConfig:
+        """The operator may have taken a key out of a file that the node cannot write, such as a Kubernetes Secret."""
+        with self._locked("r") as (_, config):
+            return config
+
     @contextlib.contextmanager
-    def _locked(self) -> Iterator[tuple[FileIO, NodeConfig]]:
-        with open(self._folder / SECRETS_FILE, "r+b", buffering=0) as file:
+    def _locked(self, mode: str = "r+") -> Iterator[tuple[FileIO, NodeConfig]]:
+        with FileIO(self._folder / SECRETS_FILE, mode) as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             yield file, load(self._folder)
 

@@ -12,6 +12,8 @@ from typing import NoReturn, Protocol
 
 from efface.base.config.audit_key import is_audit_key
 from efface.base.config.authority import is_certificate_secret
+from efface.base.config.kubernetes import workload_of
+from efface.base.config.secrets_file import AUDIT_KEY_LABEL, CERTIFICATE_SECRET_LABEL, STILL_HOLDS
 from efface.base.config.settings import SECRETS_FILE, Admission, ConfigError
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
@@ -125,10 +127,10 @@ class CommonKey:
             try:
                 await env.disk.run(in_folder)
             except (OSError, ConfigError) as error:
-                env.notices.warning(
-                    self.name,
-                    f"its folder still holds {self._label}: {error}. Let the node write to {SECRETS_FILE}",
-                )
+                cure = f"Let the node write to {SECRETS_FILE}"
+                if workload_of(env.config.me):
+                    cure = "Run `efface cluster write-manifests`, and apply the Secrets"
+                env.notices.warning(self.name, f"{STILL_HOLDS} {self._label}: {error}. {cure}")
                 await asyncio.sleep(OVERWRITE_AGAIN_S)
             else:
                 self.clear_notices()
@@ -159,7 +161,7 @@ class CommonKeys:
 
     def __init__(self, follower: StateFollower, vault: Vault, folder: Folder) -> None:
         self._follower, self._env, self._vault, self._folder = follower, (env := follower.env), vault, folder
-        self._audit = CommonKey(follower, vault, AUDIT_KEY, "the audit key", partial(is_audit_key, env.config))
+        self._audit = CommonKey(follower, vault, AUDIT_KEY, AUDIT_KEY_LABEL, partial(is_audit_key, env.config))
         self._audit.take(env.config.audit_key)
         self._secrets: dict[bytes, CommonKey] = {}  # by the operator's key
         env.net.handle(GetAuditKey, lambda _: self._audit.require())
@@ -188,7 +190,7 @@ class CommonKeys:
         if (operator_key := self._admissions.operator_key) not in self._secrets:
             name = certificate_secret_of(operator_key)
             self._secrets[operator_key] = CommonKey(
-                self._follower, self._vault, name, "the certificate secret", self._is_secret
+                self._follower, self._vault, name, CERTIFICATE_SECRET_LABEL, self._is_secret
             )
         return self._secrets[operator_key]
 

@@ -1,0 +1,26 @@
+# Nodes as pods
+
+**Problem.** Platform teams need an image and a chart. A node ran unprivileged on a read-only root already, but it expects a
+folder of its own that it can overwrite: once the keepers have the audit key and the certificate secret, and when it is removed.
+
+**One StatefulSet for each node.** The pods of one StatefulSet mount the same Secrets, so each would have every signing key. A
+removed node's name is also never used again, which a StatefulSet's ordinals cannot express. The price is that Kubernetes rolls
+nothing across them, so the strategy is `OnDelete`, and one disruption budget covers all.
+
+**Keys in a read-only Secret.** Three ways were weighed, and only the last was built.
+
+| Way | Why not |
+| --- | --- |
+| Copy the Secret to the volume at the first start | The node would overwrite its copy and stop warning, while the Secret still held the keys. Renewed certificates would not arrive. |
+| Let the node patch its Secret | Each pod would need a token for the API server, and the node a client for it. |
+| The operator writes the Secrets anew | Chosen. A node's warning comes just when it would have overwritten a key, so `cluster write-manifests` acts on that, and adds no rule of its own. |
+
+**No record of the namespace.** A node's host name gives its StatefulSet and namespace, so `DIR` has no further file that could disagree.
+
+**The test.** A real API server and controller manager make the pods, under the `restricted` standard. A stand-in for the kubelet runs
+them with podman, each in a new network namespace, with a hosts file for DNS. Two things went wrong on the way:
+
+- podman lowers its own limit on processes to `pid_max`. So `default_ulimits` at the machine's hard limit failed, and 8,192 works.
+- Unmounting an overlay syncs the whole disk. Beside other tests, stopping one pod took about 100 s. The layers are now mounted `volatile`.
+
+**Not solved.** A restore leaves the whole control log in each node's folder, and a Secret holds 1 MiB. The seed should come from the bundle instead.
