@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, insist
 from efface.bundle.facts import Binder, Commit, Facts
-from efface.shard.facts.binding import Binding
+from efface.shard.facts.binding import Binding, unchanged
 from efface.shard.facts.carbons import Carbons, Leader
 from efface.shard.facts.sealer import Sealer
 from efface.shard.facts.sheets import Sheets, united
@@ -117,6 +117,8 @@ class Checkpoints:
     async def _write(self) -> None:
         binding, follower = self._binding, self._replica.follower
         await self.fold_earlier()
+        if self._obstacle:  # a cheap try first, since an outage lets much pile up
+            await binding.change(unchanged)
         if not self._sealer.has_key or self._sealer.key in self._doomed_keys:
             await binding.log_spare_key()
         key, position, cut = self._sealer.key, self._state.position, self._source.cut()
