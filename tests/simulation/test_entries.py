@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from efface.base.config.settings import ConfigError
 from efface.bundle.entries import Changes, seal_entry
 from efface.bundle.envelopes import Envelope
-from efface.bundle.facts import Did
+from efface.bundle.facts import Did, binder_of
 from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.recording.client import RecoveryLog
@@ -188,6 +188,20 @@ async def test_a_purge_that_concerns_no_entry_keeps_the_key(shop):
     assert (shop.world.etcd.state.bundle.entry_keys[0], sheets_of(shop)) == (key, before)
     await shop.certificate(await shop.erase("bob"))
     assert key not in binder_in(shop).entry_keys and not is_named(shop, "bob")
+
+
+@simulated()
+async def test_a_purge_reaches_the_facts_that_were_sealed_to_a_key_which_the_binder_has_lost(shop):
+    await begin(shop)
+    del shop.bundle.objects[binder_of(0)]
+    with patch("efface.shard.facts.upkeep._settle_earlier_terms", lambda _: asyncio.sleep(30)):
+        with binders_away():
+            await shop.fail_over(0)
+            await shop.settle()
+            await shop.store(record("hers", "text", who="ada"))
+        await shop.certificate(await shop.erase("ada"))
+    with patch("efface.shard.facts.sheets.Sheets.tidy", AsyncMock()):
+        assert not await within(40, lambda: is_named(shop, "ada"))
 
 
 @simulated(nodes=7)

@@ -85,7 +85,7 @@ class Checkpoints:
         self.are_prompt = self._ended >= wanted
 
     async def save_if_due(self) -> None:
-        if self._source.has_unfolded or not self._sealer.has_key:
+        if self._source.has_unfolded or self._carbons.are_in_use or not self._sealer.has_key:
             await self.save()
 
     async def drop_keys(self, erasures: dict[bytes, bytes]) -> None:
@@ -134,6 +134,7 @@ class Checkpoints:
 
             await self._sheets.add(cut.facts, edit)
         cut.note_folded()
+        self._sealer.note_checkpoint()
         self._doomed_keys.intersection_update(binding.held.entry_keys)
         self._log.cover(self._shard, self._term, cut.number)
 

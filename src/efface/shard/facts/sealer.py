@@ -56,10 +56,12 @@ class Sealer:
             sealed.subjects.update(unpack(b"".join([f.subjects or b"" for its in changes.facts.values() for f in its])))
         return seal_entry((self._replica.number, self._term, number), changes, self._envelope, self._binding.key)
 
+    def note_checkpoint(self) -> None:
+        """Until then, the facts under a key that the binder has lost were still to go there."""
+        self._sealed = {key: its for key, its in self._sealed.items() if key in self._binding.held.entry_keys}
+
     def keys_that_may_show(self, erasures: dict[bytes, bytes]) -> set[bytes]:
-        """Those of the binder's. Targets are by tenant. Any key of an earlier term may have a late entry."""
-        held = self._binding.held.entry_keys
-        self._sealed = {key: its for key, its in self._sealed.items() if key in held}
+        """Targets are by tenant. Any key of an earlier term may have a late entry."""
 
         def may_show(sealed: _Sealed, tenant: bytes) -> bool:
             if sealed.subjects is None or self._state.tenants[tenant].gone:
@@ -69,4 +71,4 @@ class Sealer:
         used = (
             key for key, its in self._sealed.items() if any(may_show(its, t) for t in its.tenants & erasures.keys())
         )
-        return {*used, *(held.keys() - self._binding.own_entry_keys)}
+        return {*used, *(self._binding.held.entry_keys.keys() - self._binding.own_entry_keys)}
