@@ -1,10 +1,16 @@
 """An object store in memory, with conditional writes and a crash that comes after a set number of changes."""
 
+import zlib
 from itertools import count
 
 from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Identity, Stored, Times, fetch
 
 _BIRTHS = count(1)
+
+
+def _tag(data: bytes) -> str:
+    """The same in every process, since nodes send tags to each other and a seed's story covers their messages."""
+    return f"{len(data)}-{zlib.crc32(data)}"
 
 
 class MemoryStore:
@@ -39,7 +45,7 @@ class MemoryStore:
         return self
 
     async def get(self, name: str) -> Stored | None:
-        return Stored(self.objects[name], str(hash(self.objects[name]))) if name in self.objects else None
+        return Stored(self.objects[name], _tag(self.objects[name])) if name in self.objects else None
 
     async def reread(self, name: str, before: Stored) -> Stored | None:
         return await self.get(name)
@@ -60,7 +66,7 @@ class MemoryStore:
         """It takes as long as a swap, since a folder does all this in one call of a thread."""
         if len(old := self.objects.get(name, b"")) != at:
             raise Conflict(self.place)
-        await self.swap(name, old + data, str(hash(old)))
+        await self.swap(name, old + data, _tag(old))
         self.bytes_written -= at
         return await MemoryStore.get(self, then)
 
@@ -73,7 +79,7 @@ class MemoryStore:
         self._change()
         self.objects[name] = data
         self.bytes_written += len(data)
-        return str(hash(data))
+        return _tag(data)
 
     async def names(self, folder: str) -> list[str]:
         return [name for name in self.objects if name.startswith(folder + "/")]
