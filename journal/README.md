@@ -139,6 +139,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Snapshots that an erasure can reach](snapshots.md)
 - [Old folders are input to a restore, and never run](folder-restore.md)
 - [Deletions, first subjects and seqnos go to the bundle before the reply](facts.md)
+- [A write waits for one entry of the recovery log, and the binder is its checkpoint](fact-entries.md)
+- [Facts are sorted by person, stored as columns, and listed in an index](sorted-facts.md)
 - [Primaries sign their binders](signed-binders.md)
 - [From seven nodes up, writes are copied to the bundle](carbons.md)
 - [The copies in the bundle know their snapshot, and come before a change is shown](carbon-bases.md)

@@ -74,3 +74,5 @@ each sheet. A batch that fills a sheet waits for two writes in a row. A binder t
 - The facts of a forgotten record cannot be saved again if all of them are lost. Every snapshot that is kept has its deletion, so
   only a restore from folders then needs the operator's word.
 - Writes under earlier releases have no facts.
+
+Since then, writes [go through the recovery log](fact-entries.md), and sheets [are sorted](sorted-facts.md).

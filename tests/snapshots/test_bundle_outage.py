@@ -40,7 +40,7 @@ def test_every_call_is_acknowledged_across_a_failover_and_a_restore_undoes_no_de
         numbers = count()
         bundle.rename(aside)
         write_for(OUTAGE_S / 2)
-        cluster.kill(cluster.urls.index(client.get_tenant("acme").urls[0]))  # the primary
+        cluster.kill(cluster.urls.index(client.get_tenant("acme").urls[0]))  # the primary comes first
         write_for(OUTAGE_S / 2)
         for node in range(NODES):
             cluster.kill(node)
