@@ -9,6 +9,7 @@ tests:
       - {series: 'efface_leftovers_found_total{instance="n1"}', values: 0x90}
       - {series: 'efface_cluster_healthy{instance="n1"}', values: 1x90}
       - {series: 'efface_tls_expiry_timestamp_seconds{instance="n1"}', values: 70000000x90}
+      - {series: 'efface_bundle_lease_seconds{instance="n1"}', values: 895x90}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 90m, exp_samples: []}
 
@@ -35,10 +36,11 @@ tests:
       - {series: 'efface_probe_living_total{instance="n1"}', values: 5x90}
       - {series: 'efface_tls_expiry_timestamp_seconds{instance="n1"}', values: 5000000x90}
       - {series: 'efface_snapshot_age_seconds{instance="n1"}', values: 180000x90}
+      - {series: 'efface_bundle_lease_seconds{instance="n1"}', values: 900x80 840-60x9}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 90m
-        exp_samples: [{value: 18}]
+        exp_samples: [{value: 19}]
 
   - name: a cluster that is wholly down is not silent
     interval: 1m

@@ -27,6 +27,12 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot reach a majority of the control nodes."}
+      # The lease is renewed every few seconds. 600 is two thirds of the default bundle_lease_s, so change both together.
+      - alert: EffaceBundleLease
+        expr: efface_bundle_lease_seconds < 600
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot read the recovery bundle, and stops serving in {{ $value | humanizeDuration }}."}
       - alert: EffaceErasureSlow
         expr: max(efface_oldest_open_erasure_seconds) > 5400
         labels: {severity: warning}

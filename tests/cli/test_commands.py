@@ -200,7 +200,7 @@ def test_rotating_the_token_in_use_updates_its_file(efface, cluster, tenant):
     efface("token", "revoke", old["id"], "--yes", "-c", "mine.toml", code=Exit.BAD_INPUT)
     new = efface("token", "rotate", "--yes", "-c", "mine.toml", "--json")
     assert efface("token", "list", "-c", "mine.toml", "--json") == [
-        {"id": new["id"], "role": "admin", "tenant": tenant}
+        {"id": new["id"], "role": "admin", "roles": ["admin"], "tenant": tenant, "name": None, "expires_at": None}
     ]
     efface("token", "revoke", new["id"], "--yes")
     assert "401" in efface("search", tenant, "x", "-c", "mine.toml", code=Exit.FAILED)

@@ -5,6 +5,7 @@ import math
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -120,6 +121,20 @@ def test_every_kind_of_search_and_every_refusal_is_as_over_plain_http(cluster, a
     admin.revoke_token(issued.id)
     crowd.streamed.clear()
     assert {end[0] for end in crowd.search(tenant, [{"text": "word1"}] * 30)} == {401} and crowd.streamed
+
+
+def test_a_token_expires_for_prepared_searches_on_a_stream_that_is_open(cluster, admin, crowd, tenant):
+    expiry = datetime.now(UTC) + timedelta(seconds=10)
+    crowd.connect(cluster.client_toml, token=admin.create_token("read", expires_at=expiry.isoformat()).token)
+    random, served_on = np.random.default_rng(), set()
+    while True:
+        crowd.streamed.clear()
+        is_late = datetime.now(UTC) > expiry + timedelta(milliseconds=1)
+        ends = crowd.search(tenant, [{"vector": VECTORS[0] + random.normal(size=COUNT) / 100} for _ in range(30)])
+        if is_late:
+            break
+        served_on.update(crowd.streamed if set(ends) == {"r0"} else ())
+    assert {end[0] for end in ends} == {401} and served_on.intersection(crowd.streamed)
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -13,13 +13,13 @@ _WITH_OFFSET = Annotated[datetime, msgspec.Meta(tz=True)]
 
 def span_of(since: str | None, until: str | None) -> Span:
     """Raises ValueError for a bound that is no time, and for a period that ends before it begins."""
-    start, end = _milliseconds("since", since), _milliseconds("until", until)
+    start, end = milliseconds("since", since), milliseconds("until", until)
     if start is not None and end is not None and start > end:
         raise ValueError("`since` is after `until`")
     return start, end
 
 
-def _milliseconds(name: str, text: str | None) -> int | None:
+def milliseconds(name: str, text: str | None) -> int | None:
     """Rounded up, since stored times are whole milliseconds. A date stands for its first moment in UTC."""
     if text is None:
         return None

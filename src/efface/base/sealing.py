@@ -1,4 +1,4 @@
-"""Seals the few things that leave a custodian and must be read again: tenants' names, tokens of work, and cursors."""
+"""Seals the few things that leave a custodian and must be read again: names, tokens of work, and cursors."""
 
 from typing import Literal
 
@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-Purpose = Literal["tenant", "job", "cursor", "task"]
+Purpose = Literal["tenant", "job", "cursor", "task", "token name"]
 
 
 class Sealer:
@@ -29,3 +29,10 @@ class Sealer:
 
     def open_name(self, sealed: bytes) -> str:
         return self.open("tenant", sealed).decode()
+
+    def seal_token_name(self, name: str | None) -> bytes | None:
+        """It may be a person's."""
+        return None if name is None else self.seal("token name", name.encode())
+
+    def open_token_name(self, sealed: bytes | None) -> str | None:
+        return None if sealed is None else self.open("token name", sealed).decode()

@@ -5,6 +5,7 @@ announced in the log (`ClusterState.version`), and whatever a version adds waits
 predecessor's version here can be rolled out node by node, and rolled back until the last node has it.
 """
 
+from functools import cache
 from typing import NamedTuple
 
 
@@ -20,3 +21,11 @@ class Versions(NamedTuple):
 
 
 SPOKEN = Versions(6, 6)
+
+
+@cache
+def release() -> str:
+    """As users know it, such as 0.4.0. No rule depends on it."""
+    from importlib.metadata import version  # which is slow to import
+
+    return version("efface")

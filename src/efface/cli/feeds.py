@@ -26,8 +26,8 @@ def audit(client: Client, since: str | None, until: str | None, limit: int | Non
     if as_json:
         print_json(entries)
         return
-    rows = [(entry.at, entry.token, entry.action, entry.tenant, entry.detail) for entry in entries]
-    click.echo(table(["AT", "TOKEN", "ACTION", "TENANT", "DETAIL"], rows))
+    rows = [(entry.at, entry.token, entry.name, entry.action, entry.tenant, entry.detail) for entry in entries]
+    click.echo(table(["AT", "TOKEN", "NAME", "ACTION", "TENANT", "DETAIL"], rows))
     if len(entries) == limit:
         remark("There may be more. --limit 0 lists all.")
 

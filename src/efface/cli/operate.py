@@ -28,9 +28,10 @@ def status(client: Client, as_json: bool) -> None:
     cluster = client.cluster()
     if not as_json:
         rows = [
-            (n.name, n.state, n.url, n.zone or None, "yes" if n.control else "no", n.replicas) for n in cluster.nodes
+            (n.name, n.state, n.url, n.zone or None, "yes" if n.control else "no", n.replicas, n.release)
+            for n in cluster.nodes
         ]
-        click.echo(table(["NODE", "STATE", "URL", "ZONE", "CONTROL", "REPLICAS"], rows))
+        click.echo(table(["NODE", "STATE", "URL", "ZONE", "CONTROL", "REPLICAS", "RELEASE"], rows))
         say(f"{counted(cluster.shards, 'shard')}, {'healthy' if cluster.healthy else 'not healthy'}.")
         for problem in cluster.problems + cluster.changes:
             say(f"  {problem}")

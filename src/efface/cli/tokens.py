@@ -3,8 +3,9 @@
 import os
 import sys
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
-from typing import get_args
+from typing import cast, get_args
 
 import click
 import msgspec
@@ -19,6 +20,8 @@ from efface.cli.output import print_json, printable, remark, say, table
 from efface.client import Client
 from efface.client.access import config_file, read_config
 
+expiry_option = click.option("--expires-at", metavar="TIME", help="A date in UTC, or a time: 2027-01-31T09:00:00Z.")
+
 
 @click.group()
 def token() -> None:
@@ -26,27 +29,43 @@ def token() -> None:
 
 
 @token.command()
-@click.argument("role", type=click.Choice(get_args(Role)))
+@click.argument("roles", nargs=-1, required=True, type=click.Choice(get_args(Role)))
 @click.option("--tenant", type=ID, help="Limit the token to this tenant.")
+@click.option("--name", help="Whose it is, as the audit trail will show it.")
+@expiry_option
 @json_option
 @with_client
-def create(client: Client, role: Role, tenant: str | None, as_json: bool) -> None:
-    """Create a token and print it. It is never shown again."""
-    _hand_over(client.create_token(role, tenant), as_json)
+def create(
+    client: Client, roles: tuple[Role, ...], tenant: str | None, name: str | None, expires_at: str | None, as_json: bool
+) -> None:
+    """Create a token with one role or several, and print it. It is never shown again."""
+    _hand_over(_issue(client, roles, tenant, name, expires_at), as_json)
+
+
+def _issue(
+    client: Client, roles: Sequence[Role], tenant: str | None, name: str | None, expires_at: str | None
+) -> IssuedToken:
+    try:
+        return client.create_token(tenant=tenant, roles=roles, name=name, expires_at=expires_at)
+    except ValueError as error:
+        raise Stop(Exit.BAD_INPUT, str(error)) from error
 
 
 @token.command("list")
 @json_option
 @with_client
 def list_tokens(client: Client, as_json: bool) -> None:
-    """List the tokens in force."""
+    """List the tokens that have not been revoked, the expired ones too."""
     grants = client.tokens()
     if as_json:
         print_json(grants)
         return
     own = client.whoami().id
-    rows = [(grant.id, grant.role, grant.tenant, "in use here" if grant.id == own else "") for grant in grants]
-    click.echo(table(["TOKEN", "ROLE", "TENANT", ""], rows))
+    rows = [
+        (one.id, ",".join(one.roles), one.tenant, one.name, one.expires_at, "in use here" if one.id == own else "")
+        for one in grants
+    ]
+    click.echo(table(["TOKEN", "ROLE", "TENANT", "NAME", "EXPIRES", ""], rows))
 
 
 @token.command()
@@ -66,11 +85,14 @@ def revoke(client: Client, token_id: str, yes: bool) -> None:
 @token.command()
 @click.argument("token_id", type=ID, metavar="[ID]", required=False)
 @click.option("--keep-old", is_flag=True, help="Leave the old token in force, to revoke once its users have moved.")
+@expiry_option
 @yes_option
 @json_option
 @with_client
-def rotate(client: Client, token_id: str | None, keep_old: bool, yes: bool, as_json: bool) -> None:
-    """Replace a token with a new one of the same role and tenant.
+def rotate(
+    client: Client, token_id: str | None, keep_old: bool, expires_at: str | None, yes: bool, as_json: bool
+) -> None:
+    """Replace a token with a new one of the same roles, tenant and name, and the same expiry unless one is given.
 
     With no ID, replaces the token in use here, in client.toml too.
     """
@@ -80,9 +102,11 @@ def rotate(client: Client, token_id: str | None, keep_old: bool, yes: bool, as_j
         raise Stop(Exit.FAILED, f"no token has the id {token_id}; see `efface token list`")
     if old.role == "custodian":
         raise Stop(Exit.BAD_INPUT, "that is a custodian's token; revoke it, and run `efface custodian add` again")
+    if expires_at and old.id == own.id and not old.expires_at:
+        raise Stop(Exit.BAD_INPUT, "the token in use here never expires; make one that does with `efface token create`")
     if not yes and not keep_old:
         confirm(f"Whatever uses the token {old.id} stops working until it gets the new one. Rotate?")
-    issued = client.create_token(old.role, old.tenant)
+    issued = _issue(client, cast(list[Role], old.roles), old.tenant, old.name, expires_at or old.expires_at)
     _hand_over(issued, as_json)
     options = click.get_current_context().params
     if old.id == own.id and TOKEN_VARIABLE not in os.environ:

@@ -3,6 +3,7 @@
 A command that the log turned down changed nothing and is not listed here. Its caller's refusal is, by `Note`.
 """
 
+from functools import cache
 from typing import Any, NamedTuple
 
 import apsw
@@ -25,6 +26,7 @@ CREATE TABLE IF NOT EXISTS audit (
 );
 CREATE INDEX IF NOT EXISTS audit_by_tenant ON audit (sealed_tenant, id) WHERE sealed_tenant IS NOT NULL;
 CREATE INDEX IF NOT EXISTS audit_by_time ON audit (at_ms);
+CREATE TABLE IF NOT EXISTS token_names (token TEXT PRIMARY KEY, sealed BLOB NOT NULL) WITHOUT ROWID;  -- outlast revocations
 CREATE TABLE IF NOT EXISTS notes (id BLOB PRIMARY KEY) WITHOUT ROWID;  -- since one may be appended twice
 """  # noqa: E501
 _LAST = 1 << 62
@@ -54,6 +56,8 @@ class AuditTrail:
             line = _asked(command)
             # An earlier release listed every command, and all nodes must go on showing the same trail.
             lines = [line] if line and (entry.format == 1 or _took_effect(command, state)) else []
+        if lines and isinstance(command, c.AddToken) and command.sealed_name:
+            self._db.execute("INSERT OR IGNORE INTO token_names VALUES (?, ?)", (command.id, command.sealed_name))
         if lines:
             self._db.executemany(
                 "INSERT INTO audit (at_ms, token, action, detail, sealed_tenant) VALUES (?, ?, ?, ?, ?)",
@@ -69,10 +73,18 @@ class AuditTrail:
             f" AND {within(self._db, 'audit', 'at_ms', span)} ORDER BY id DESC LIMIT ?3",
             (self._cursors.number_in(cursor) or _LAST, sealed_tenant, limit + 1),
         ).fetchall()
-        entries = [
-            s.AuditEntry(rfc3339(at_ms), token, action, sealed and sealer.open_name(sealed), detail)
-            for _, at_ms, token, action, sealed, detail in rows[:limit]
-        ]
+
+        @cache
+        def name_of(token: str) -> str | None:
+            sealed = self._db.execute("SELECT sealed FROM token_names WHERE token = ?", (token,)).get
+            return sealer.open_token_name(sealed)
+
+        entries = []
+        for _, at_ms, token, action, sealed, detail in rows[:limit]:
+            if action in ("create_token", "revoke_token") and (name := name_of(detail.partition(",")[0])):
+                detail += f", name {name}"
+            tenant = sealed and sealer.open_name(sealed)
+            entries.append(s.AuditEntry(rfc3339(at_ms), token, action, tenant, detail, name_of(token)))
         return s.AuditTrail(entries, self._cursors.after(rows[limit - 1][0]) if len(rows) > limit else None)
 
 
@@ -97,7 +109,9 @@ def _asked(command: c.Command) -> Line | None:
             reference = f", reference {command.reference}" if command.reference else ""
             return Line(command.by, action, what + reference, command.sealed_name)
         case c.AddToken():
-            return Line(command.by, "create_token", f"{command.id}, role {command.role}", command.sealed_tenant)
+            roles = " and ".join([command.role, *command.other_roles])
+            expiry = "" if command.expires_ms is None else f", expires {rfc3339(command.expires_ms)}"
+            return Line(command.by, "create_token", f"{command.id}, role {roles}{expiry}", command.sealed_tenant)
         case c.RemoveToken():
             return Line(command.by, "revoke_token", command.id, command.sealed_tenant)
         case c.SetCustodian():

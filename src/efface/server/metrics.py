@@ -8,12 +8,14 @@ from prometheus_client.registry import Collector
 
 from efface.base.environment import Environment
 from efface.base.tasks import attempt_all
+from efface.base.versions import release
 from efface.cluster.control.calls import Stats
 from efface.server.http.latencies import HISTOGRAMS, Histogram
 
 STATS_S = 2.0
 
 HELP = {
+    "efface_build_info": "Always 1. Its label is the release that the node runs.",
     "efface_node_cpu_seconds_total": "CPU time of all the node's processes, etcd included.",
     "efface_process_cpu_seconds_total": "The same by kind of process. A process that has ended counts as `other`.",
     "efface_memory_bytes": "Resident memory of the node, with shared memory counted once.",
@@ -104,7 +106,8 @@ _HIGHEST = {
 
 async def collect(env: Environment) -> list[dict[str, float]]:
     reports = await attempt_all(env.net.call(process, Stats(), STATS_S) for process in env.processes)
-    return [*filter(None, reports), {"efface_processes_silent": reports.count(None)}]
+    own = {"efface_processes_silent": reports.count(None), f'efface_build_info{{release="{release()}"}}': 1.0}
+    return [*filter(None, reports), own]
 
 
 def render(reports: Iterable[dict[str, float]]) -> str:

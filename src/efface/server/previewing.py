@@ -39,7 +39,7 @@ class Previewing(Front):
             for target in targets:
                 self.names.check_asked(key, target.subject, f"`targets[{len(questions)}].subject`")
                 questions.append(self._question(key, target))
-        reaches = await self.survey(at, key, questions, lists=grant.role != "audit")
+        reaches = await self.survey(at, key, questions, lists=grant.has_any(("erase",)))
         if erased := [place for place, reach in enumerate(reaches.results) if reach.erased]:
             asked, digests = [request.targets[place] for place in erased], [questions[place].target for place in erased]
             found = await self.doubted(key, asked, digests, await self.matched(key, digests))

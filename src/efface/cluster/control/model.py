@@ -46,6 +46,7 @@ class Node(Struct):
     kept: dict[int, int] = {}  # by shard: the earlier incarnation whose key and folder that replica still has
     shed_at: int = 0  # the position at which its other replicas were revoked, until their key is destroyed
     has_lease: bool = False  # it is removed, and yet may run on with its key in memory
+    release: str = ""  # at its latest start
 
     @property
     def is_rotating(self) -> bool:
@@ -271,10 +272,14 @@ class Token(Struct, frozen=True):
     role: str
     sealed_tenant: bytes | None
     custodian: str = ""
+    other_roles: tuple[str, ...] = ()
+    sealed_name: bytes | None = None
+    expires_ms: int | None = None
 
     @property
     def opens_all(self) -> bool:
-        return self.role == "admin" and not self.sealed_tenant
+        """And always will."""
+        return self.role == "admin" and not self.sealed_tenant and self.expires_ms is None
 
 
 def is_last_admin(tokens: Iterable[Token], token: Token) -> bool:

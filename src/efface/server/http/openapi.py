@@ -11,7 +11,7 @@ from efface.api.routes import JSON, ROUTES, SECTIONS, Route
 
 _REF = "#/components/schemas/{name}"
 _FAILURES = {
-    "401": "No token, or one that is unknown or revoked.",
+    "401": "No token, or one that is unknown, revoked or expired.",
     "403": "The token's role or tenant does not allow this.",
     "4XX": "The request is wrong, and nothing was changed.",
     "429": "Overloaded: try again, on any node. A write may or may not have happened.",

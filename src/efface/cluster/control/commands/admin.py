@@ -28,6 +28,9 @@ class AddToken(Base):
     sealed_tenant: bytes | None
     by: str
     custodian: str = ""  # whose token it is. It does nothing unless there is one of this name
+    other_roles: tuple[str, ...] = ()
+    sealed_name: bytes | None = None
+    expires_ms: int | None = None
 
 
 class RemoveToken(Base):

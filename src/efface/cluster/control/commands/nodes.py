@@ -27,6 +27,7 @@ class Restarted(Base):
     lost_stamp: int = 0  # if that is another disk: the last that was heard from the one before
     trusted: bool = False  # on the operator's word, so the writes that only newer disks had are lost
     proven_through: int = 0  # if trusted: a position up to which every erasure has all its receipts
+    release: str = ""
 
 
 class Stopping(Base):

@@ -48,7 +48,7 @@ export function clusterPage({ grant, signal, watch }) {
       card("Nodes", table(["Name", "State", "Address", "Zone", "Control node"], rows)),
     );
   });
-  if (!["worker", "audit", "admin"].includes(grant.role)) return [region];
+  if (!grant.roles.some((role) => ["worker", "audit", "admin"].includes(role))) return [region];
   const unknown = card("Waiting jobs", el("p", {}, "Not known."));
   const countJobs = async () => refresh(jobs, jobsCard(await get("/v1/jobs/backlogs")));
   poll(signal, countJobs, (error) => error && refresh(jobs, unknown));

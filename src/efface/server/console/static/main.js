@@ -13,7 +13,7 @@ import { lineagePage } from "./lineage.js";
 const WRONG_ROLE = "The console needs a token with the erase, audit or admin role.";
 const UNSETTLED = "An erasure that you sent before the reload has failed, or may not have arrived. Look for it under Find, or send it again.";
 
-const isOneOf = (...roles) => (grant) => roles.includes(grant.role);
+const isOneOf = (...roles) => (grant) => grant.roles.some((role) => roles.includes(role));
 const isOfficer = isOneOf("erase", "audit", "admin");
 
 const PAGES = {
@@ -92,7 +92,7 @@ async function signIn() {
   if (!granted) return signOut(WRONG_ROLE);
   grant = granted;
   const leave = el("button", { onclick: () => signOut() }, "Sign out");
-  fill(account, badge(grant.role, "plain"), grant.tenant !== null && name(grant.tenant), leave);
+  fill(account, badge(grant.roles.join(", "), "plain"), grant.tenant !== null && name(grant.tenant), leave);
   if (session.unsettled) {
     session.unsettled = 0;
     reporterFor(grant)(UNSETTLED);
