@@ -213,6 +213,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## One thing passed for another
 
+- [An erasure on a copy of a cluster erased in the original too](copy_shares_mirror.md)
 - [`--abandon` onto a copy forgot the abandonment](abandon_to_a_copy_is_not_listed.md)
 - [With no snapshot, an abandoned bundle still restored](abandoned_bundle_at_same_path_restores.md)
 - [An abandoned bundle passed because it had logged the request](abandoned_bundle_knows_its_move.md)

@@ -18,9 +18,11 @@ from efface.shard.facts import upkeep
 from tests.set_up import need
 from tests.simulation import restoring
 from tests.simulation.bundling import Backup, bundle_away, bundled, copy_of_bundle, running_on
+from tests.simulation.mirror_faults import unsettled
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.test_bundle import restart_all
+from tests.simulation.test_mirrors import FOLDER, joined, problems
 
 
 def put_back(store, objects) -> None:
@@ -148,3 +150,39 @@ async def test_a_restore_says_why_a_snapshot_from_before_a_trusted_copy_is_gone_
     await shop.restore("auto-2")
     await shop.settle()
     assert await shop.text("b") == "text" and not await shop.found("secret")
+
+
+async def adopt_as_copy(shop) -> None:
+    """As nodes do that find their bundle at another path."""
+    stop_all(shop)
+    copy = Bundle.of(shop.world.config, shop.bundle)
+    await backups.adopt(copy, await copy.require(), is_trusted=False)
+
+
+@simulated(bundle_mirrors=FOLDER)
+async def test_a_copy_of_the_cluster_leaves_the_originals_mirror_alone(shop):
+    await joined(shop)
+    await asyncio.sleep(5)
+    stop_all(shop)
+    original, mirror = dict(shop.bundle.objects), dict(shop.world.stores[FOLDER].objects)
+    await adopt_as_copy(shop)
+    with running_on(shop.world, Backup(shop.world)):
+        await shop.erase("p0")
+        stop_all(shop)
+        assert shop.world.stores[FOLDER].objects == mirror
+        shop.bundle.objects = original
+    for number in range(20, 30):
+        await shop.erase(f"p{number}")
+        await asyncio.sleep(4)
+    assert await shop.text("r0")
+
+
+@simulated(bundle_mirrors=FOLDER)
+async def test_a_copy_of_the_cluster_gets_the_mirror_once_that_is_emptied(shop):
+    await joined(shop)
+    await adopt_as_copy(shop)
+    await restart_all(shop.clients)
+    await asyncio.sleep(20)
+    assert "another copy of the bundle" in await problems(shop) and not shop.world.etcd.state.bundle.mirrors.read
+    shop.world.stores[FOLDER].objects.clear()
+    assert await within(120, lambda: not unsettled(shop.world))

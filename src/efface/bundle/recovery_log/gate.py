@@ -28,6 +28,7 @@ class Gate(Struct, array_like=True, frozen=True):
     start: tuple[int, bytes] = (0, b"")  # the position and link of the last start on disks that may have been old
     epoch: str = ""  # random. A segment in a folder takes appends only under the epoch in which it was begun
     mirror: str = ""  # random for each time that a mirror joins
+    adoption: str = ""  # as in the tail, so that a copy of a cluster leaves the original's mirrors alone
 
 
 class Seen(NamedTuple):

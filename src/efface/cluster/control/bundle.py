@@ -37,6 +37,7 @@ class BundleState(Struct):
     def adopt(self, command: c.BundleAdopted, terms: list[int]) -> None:
         if command.adoption != self.adoption:
             self.adoption, self.adopted_terms, self.entry_keys = command.adoption, terms, {}
+            self.mirrors = Mirrors()  # the original may still use them, and would take this copy's erasures for its own
 
     def replace_entry_key(self, command: c.EntryKey, position: int) -> None:
         if self.entry_keys.get(command.shard, b"") == command.replaces:

@@ -66,7 +66,7 @@ class Place:
             if not await self.counts(seen.gate):
                 gate = Gate(known.origin, known.generation, True, self._state.position, (0, b""), gates.new_epoch())
                 with contextlib.suppress(Conflict):
-                    await gates.swap(self.bundle, replace(gate, mirror=self.mirror), seen.tag)
+                    await gates.swap(self.bundle, replace(gate, mirror=self.mirror, adoption=known.adoption), seen.tag)
 
     async def _require_in_force(self, seen: Seen) -> None:
         """Comes after the reading of the gate. It must bring the state up to date, as the new gate's fence is that."""
