@@ -101,6 +101,19 @@ async def test_a_restore_without_the_mirror_needs_the_word(shop):
     await require_nothing_undone(shop, 0)
 
 
+@simulated(bundle_mirrors=FOLDER)
+async def test_a_restored_cluster_that_never_wrote_to_the_bundle_leaves_the_mirror_fit_for_the_next_restore(shop):
+    await joined(shop)
+    taken = await shop.snapshot()
+    await work_on(shop, 2, 0)
+    await shop.restore(taken)
+    with place_away(shop.world, shop.bundle.place, how="read-only"):
+        await asyncio.sleep(10)
+        destroy(shop.world)
+    await shop.restore(taken)
+    await require_nothing_undone(shop, 2)
+
+
 @simulated(bundle_mirrors=FOLDER, apart=True, bundle_lease_s=60.0)
 async def test_a_claim_reaches_a_cluster_that_sees_only_the_mirror(shop):
     await joined(shop)
