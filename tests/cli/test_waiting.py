@@ -32,5 +32,6 @@ def test_only_a_new_node_waits_until_the_load_is_even(command, words, last_await
     for name in "_bring_up_to_date", "_tell_of_wait", "layout":
         monkeypatch.setattr(membership, name, mock.MagicMock())
     monkeypatch.setattr(membership, "remark", remarks.append)
+    monkeypatch.setattr(membership, "_full_address", lambda _client, _folder, given: given)
     command.main([str(tmp_path), *words, "--wait"], standalone_mode=False)
     assert remarks[-1].endswith(last_awaited)
