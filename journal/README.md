@@ -137,6 +137,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Snapshots and the bundle
 
 - [Snapshots that an erasure can reach](snapshots.md)
+- [Credentials that end](bucket-credentials.md)
 - [Old folders are input to a restore, and never run](folder-restore.md)
 - [Deletions, first subjects and seqnos go to the bundle before the reply](facts.md)
 - [A write waits for one entry of the recovery log, and the binder is its checkpoint](fact-entries.md)

@@ -266,6 +266,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## A restart or a loss forgot something
 
+- [A node whose process had stopped logged that it spoke version 1](restarted-process-forgot-its-version.md)
 - [A second restore did not know the mirror of the first](mirror_renamed_before_tail.md)
 - [A move that abandoned the bundle copied its sheets late, or never](abandon_copies_sheets_late.md)
 - [Trusted folders shredded the only shares of their keys](backup_from_before_a_dealing.md)
