@@ -5,6 +5,7 @@ import time
 from itertools import count
 
 from efface import Client
+from efface.bundle.recovery_log.segments import mask_of
 from efface.client import Chunk, Record
 from efface.node.local import LocalCluster
 from tests.snapshots.living import QUICK, until
@@ -18,6 +19,11 @@ def test_every_call_is_acknowledged_across_a_failover_and_a_restore_undoes_no_de
     old, mirror, numbers, deleted = tmp_path / "old", tmp_path / "mirror", count(), list[str]()
     bundle, aside = old / "recovery/bundle", old / "recovery/aside"
     mirror.mkdir()
+
+    def reaches_mirror() -> bool:
+        """A segment's name begins with the mask of its shards. The probes of a mirror that is joining have none."""
+        client.put_records("acme", [Record(f"m{next(numbers)}", ["bob"])])
+        return any(int(path.name.partition("-")[0], 16) & mask_of(0) for path in mirror.glob("recovery-log/*-*"))
 
     def write_for(duration_s: float) -> None:
         end_s = time.monotonic() + duration_s
@@ -36,7 +42,7 @@ def test_every_call_is_acknowledged_across_a_failover_and_a_restore_undoes_no_de
     ):
         client.put_records("acme", [Record(f"r{number}", ["bob"], [Chunk("old")]) for number in range(SAVED + 3)])
         client.create_snapshot()
-        until(lambda: client.put_records("acme", [Record(f"m{next(numbers)}", ["bob"])]) and any(mirror.glob("*/*-*")))
+        until(reaches_mirror)
         numbers = count()
         bundle.rename(aside)
         write_for(OUTAGE_S / 2)
@@ -47,7 +53,7 @@ def test_every_call_is_acknowledged_across_a_failover_and_a_restore_undoes_no_de
         assert not bundle.exists()
         aside.rename(bundle)
     sources = ["--snapshots", old / "snapshots", "--bundle", bundle, "--mirror", mirror, "--key", old / "recovery.key"]
-    with restored(tmp_path / "new", *sources) as group, Client(group.client_toml) as client:
+    with restored(tmp_path / "new", *sources, says="start with") as group, Client(group.client_toml) as client:
         until(lambda: client.get_record("acme", f"r{SAVED + 2}"))
         assert [name for name in deleted if client.get_record("acme", name)] == []
         until(lambda: client.erase("acme", "ada"))
