@@ -700,6 +700,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## A rule was too wide
 
+- [A move that was tried in an outage of the bundle stopped all erasures](move_in_outage_stops_erasures.md)
 - [A restored cluster took no snapshot in a place that it had abandoned earlier](bundle_back_after_restore.md)
 - [A copy of the bundle from before a restore stopped all completions](bundle_from_before_restore.md)
 - [The nightly job gave workers the probe's canaries to summarise](canaries_condensed.md)

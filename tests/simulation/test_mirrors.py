@@ -229,6 +229,19 @@ async def test_the_bundle_moves_and_keeps_its_mirror(shop):
     await require_nothing_undone(shop, 3)
 
 
+@pytest.mark.parametrize("what", ["the snapshots", "the bundle"])
+@simulated(bundle_mirrors=FOLDER)
+async def test_a_move_that_is_tried_while_the_bundle_is_away_stops_no_erasure(shop, what):
+    await joined(shop)
+    taken = await shop.snapshot()
+    with place_away(shop.world, shop.bundle.place):
+        await archive_faults.move(shop.world, what == "the snapshots", what == "the bundle")
+        await asyncio.sleep(5)
+        await work_on(shop, 3, 5)
+    await shop.restore(taken)
+    await require_nothing_undone(shop, 3)
+
+
 @simulated(bundle_mirrors=FOLDER)
 async def test_old_disks_are_told_by_an_erasure_that_only_the_mirror_has(shop):
     world = shop.world

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
+from efface.bundle.recovery_log.runs import whole_tail
 from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.snapshots import MOVES_KEPT
@@ -56,7 +57,7 @@ async def test_an_abandonment_is_done_once_the_bundle_has_its_outcome_for_a_rest
         await shop.snapshot()
         done = await move_to(world, s.Places(None, "/second", abandon=True))
         bundle, state = Bundle.of(world.config, world.stores["/second"].copy()), ClusterState()
-        async for page in bundle.pages(await bundle.require()):
+        async for page in bundle.pages(await whole_tail(bundle)):
             for entry in map(c.decode, page):
                 state.position = entry.position
                 for command in entry.commands:

@@ -1,6 +1,6 @@
 """Has the bundle hold this node's log, when asked: in the recovery log, or else in the tail.
 
-The tail follows at its heartbeat. Only a new owner, and each stage of a move, must be in the tail first, since a reader
+The tail follows at its heartbeat. Only a new owner, and a move's switch, must be in the tail first, since a reader
 goes by the tail to find the recovery log.
 """
 

@@ -22,7 +22,7 @@ class BundleState(Struct):
     entry_keys: dict[int, bytes] = {}  # by shard
     adoption: str = ""  # the last time that the nodes went on with a copy of it
     adopted_terms: list[int] = []  # each shard's term then. A binder of that term or an earlier one may be old
-    moved_at: int = 0  # the position of the last stage of a move
+    moved_at: int = 0  # the position at which a move last began or ceased to switch
     mirrors: Mirrors = field(default_factory=Mirrors)
 
     @property

@@ -168,6 +168,10 @@ class Snapshots(Struct):
         return next((name for name, move in self.moves.items() if move.stage != "ended"), None)
 
     @property
+    def is_switching(self) -> bool:
+        return any(move.stage == "switching" for move in self.moves.values())
+
+    @property
     def is_frozen(self) -> bool:
         return any(move.stage not in ("copying", "ended") for move in self.moves.values())
 

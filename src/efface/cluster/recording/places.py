@@ -98,7 +98,7 @@ class Home(Place):
 
     async def _require_tail(self) -> None:
         state = self._state
-        if any(move.stage == "switching" for move in state.snapshots.moves.values()):
+        if state.snapshots.is_switching:
             raise ArchiveError("it is being moved")
         tail = await self.bundle.require()
         if tail.moved_to or (tail.origin, tail.generation) != (state.bundle.origin, state.bundle.generation):
