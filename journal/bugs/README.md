@@ -923,6 +923,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## The test was wrong
 
+- [The simulated store let a former leader overwrite the head](one_tag_for_all_heads.md)
 - [A fault run judged a node by another's answers](chaos_names_nodes_by_place.md)
 - [A test of the console previewed an erasure while it was being counted](console_test_previewed_during_the_purge.md)
 - [A test's custodian made a later test's cluster warn](earlier_custodians_in_shared_cluster.md)

@@ -1,6 +1,6 @@
 """An object store in memory, with conditional writes and a crash that comes after a set number of changes."""
 
-import zlib
+import hashlib
 from itertools import count
 
 from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Identity, Stored, Times, fetch
@@ -9,8 +9,11 @@ _BIRTHS = count(1)
 
 
 def _tag(data: bytes) -> str:
-    """The same in every process, since nodes send tags to each other and a seed's story covers their messages."""
-    return f"{len(data)}-{zlib.crc32(data)}"
+    """The same in every process, since nodes send tags to each other and a seed's story covers their messages.
+
+    A CRC would not do: the bundle's head ends with its own, so all heads of one length would have one tag.
+    """
+    return hashlib.sha256(data).hexdigest()[:16]
 
 
 class MemoryStore:
