@@ -39,6 +39,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## A check went out of date
 
+- [An outage that was long past let a thawed machine serve an erased person](past_outage_spares_a_look.md)
 - [A cluster that was being replaced could abandon the place with the claim](abandon_during_restore.md)
 - [A snapshot held an artifact without its source](artifact_lost_by_snapshot.md)
 - [An audit buried an artifact on a replica that had just become a learner](audit_of_a_new_learner.md)

@@ -8,11 +8,18 @@ import pytest
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.bundle.stores.objects import ArchiveError
+from efface.bundle.succession import HEARTBEAT_S
 from efface.gate.glances import GLANCE_S
+from tests.simulation.bundling import bundle_away
 from tests.simulation.loop import current
+from tests.simulation.mirror_faults import place_away
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
-from tests.simulation.test_stopped_machines import resume_after_a_restore
+from tests.simulation.test_stopped_machines import (
+    prepare_a_restore,
+    resume_after_a_restore,
+    stand_still_through_a_restore,
+)
 
 
 def count_looks(shop):
@@ -77,5 +84,34 @@ def test_only_a_remote_bundle_is_read_for_each_request(is_local, reads):
             assert await shop.once("get_record", id="a")
             await asyncio.sleep(0.5)
         assert len(looks) == reads
+
+    run()
+
+
+@simulated(nodes=1, bundle_lease_s=10.0)
+async def test_an_outage_that_ended_before_the_machine_stood_still_spares_no_request_its_look(shop):
+    await shop.store(record("c", "text"))
+    taken = await prepare_a_restore(shop)
+    with bundle_away(shop.world):
+        assert await shop.once("get_record", id="c")
+    await asyncio.sleep(3 * HEARTBEAT_S)  # No request needs a look meanwhile, as when all bear a known value.
+    old = await stand_still_through_a_restore(shop, taken)
+    assert not await attempt(old.once("get_record", id="a"))
+
+
+@pytest.mark.parametrize("how", ["failing", "hanging"])
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_thawed_machine_with_no_bundle_serves_only_until_that_is_back_or_its_lease_ends(how, returns):
+    @simulated(nodes=1, bundle_lease_s=20.0)
+    async def run(shop):
+        old = await resume_after_a_restore(shop)
+        with place_away(old.world, old.bundle.place, how=how):
+            await asyncio.sleep(1)
+            await attempt(old.once("get_record", id="b"))
+            if not returns:
+                await asyncio.sleep(19)
+                assert not await attempt(old.once("get_record", id="a"))
+        await asyncio.sleep(2 * HEARTBEAT_S)
+        assert not await attempt(old.once("get_record", id="a"))
 
     run()

@@ -5,16 +5,23 @@ import asyncio
 import pytest
 
 from efface.base.tasks import attempt, now_s
-from efface.gate.glances import GLANCE_S
 from tests.simulation import restoring
 from tests.simulation.plain import record
 from tests.simulation.scripted import Tenant, simulated
 
 
-async def resume_after_a_restore(shop):
-    """Returns the old cluster, at the instant when it resumes. The new one has erased the record `a`."""
+async def prepare_a_restore(shop):
     await shop.store(record("a", "canary", who="ada"), record("b", "text"))
-    taken, loop, machines = await shop.snapshot(), shop.world.loop, list(shop.world.machines.values())
+    return await shop.snapshot()
+
+
+async def resume_after_a_restore(shop):
+    return await stand_still_through_a_restore(shop, await prepare_a_restore(shop))
+
+
+async def stand_still_through_a_restore(shop, taken):
+    """Returns the old cluster, at the instant when it resumes. The new one has erased the record `a`."""
+    loop, machines = shop.world.loop, list(shop.world.machines.values())
     for machine in machines:
         machine.freeze()
     frozen_s = loop.now_s
@@ -47,8 +54,8 @@ async def test_no_process_waits_twice_for_a_bundle_that_hangs(shop):
         began_s = now_s()
         assert await shop.once("get_record", id="a")
         took_s = now_s() - began_s
-        assert took_s < 2 * GLANCE_S
-        waits += took_s > GLANCE_S / 5
+        assert took_s < 3.1
+        waits += took_s > 0.05
         await asyncio.sleep(0.1)
     shop.bundle.get = get
     assert waits <= shop.world.config.settings.workers
