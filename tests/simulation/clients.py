@@ -182,11 +182,20 @@ class Clients:
             request.filter, request.match = s.Filter(meta={"word": {"$ne": ""}}), "any" if by_vector else "all"
         if may_page and not turn % 4:
             request.collapse, request.with_meta, request.offset = True, True, turn % 8 // 4
-        if may_page and by_vector and turn % 3 and turn % 2:  # a new vector of length 1, as prepared searches have
-            request.vector, request.k = unit(vector_of(str(asyncio.get_running_loop().time()))), 100
         hits = await self.read("search", tenant, request, node=node)
         self.counts["cached"] += hits.cached
         return hits
+
+    async def search_anew(self, tenant: str, node: str = "") -> None:
+        """For a vector of length 1 that no cache knows, so that it is prepared once its process has met the like."""
+
+        def prepared() -> int:
+            envs = (env for machine in self.world.machines.values() for env in machine.envs.values())
+            return sum(env.metrics["efface_prepared_searches_total"] for env in envs)
+
+        before, vector = prepared(), unit(vector_of(str(self.history.tick())))
+        await self.read("search", tenant, s.Search(vector, k=100), node=node)
+        self.counts["prepared"] += prepared() > before
 
     # Artifacts and jobs
 

@@ -147,8 +147,12 @@ async def test_it_is_refused_or_partial_after_a_change_of_model_and_empty_once_t
     for _ in range(8):
         assert (await shop.once("search", s.Search(near(0), model="new"))).reembedding
     await fill(other := shop.other("other"))
-    await (other := await prepare(other)).erase(everything=True)
-    assert [await nearest(other, 0) for _ in range(3)] == [None] * 3
+    other = await prepare(other)
+    before = prepared_count(shop)
+    await other.erase(everything=True)
+    await asyncio.sleep(1)  # until the gate is open again, and would let it search the slices that are left
+    assert [await nearest(other, 0) for _ in range(8)] == [None] * 8
+    assert prepared_count(shop) == before
 
 
 @simulated()

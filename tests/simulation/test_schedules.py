@@ -37,6 +37,7 @@ def test_every_schedule_keeps_the_promises():
         "completed": 8,
         "search": 30,
         "cached": 1,
+        "prepared": 3,
         "complete_jobs": 2,
         "unavailable": 10,
     }

@@ -13,6 +13,7 @@ from tests.simulation.clients import COMMON, Clients
 from tests.simulation.tokens import Tokens
 
 OUTSIDE_RECIPE = "digest"
+READS = (*["search"] * 3, *["prepared"] * 2, "record", "record", "artifact", "suggest", "lineage")
 
 
 @dataclass
@@ -159,7 +160,9 @@ class Workload:
 
     async def _read(self, tenant: Tenant, node: str = "") -> None:
         clients, rng = self._clients, self._random
-        match rng.choice(("search", "search", "search", "record", "record", "artifact", "suggest", "lineage")):
+        match rng.choice(READS):
+            case "prepared":
+                await clients.search_anew(tenant.name, node)
             case "search":
                 await clients.search(tenant.name, node, by_vector=rng.random() < 0.3, may_page=True)
             case "record":
