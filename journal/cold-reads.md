@@ -56,7 +56,28 @@ the worst p99 was 116 ms, and 1,277 when the cores were full.
 - Reads, the cipher, scores and the scan come to about 150 µs cached, which is the roofline for 38 rows. In a serving process the interpreter took 59% of the samples, and the kernel 16%.
 - The queue takes a search of over 0.3 ms for dear, and then makes each by itself, on cold caches. With that limit at 1 ms, one run took 687 µs for 860. It was left, since it guards other tenants.
 - Going further needs the rounds of a whole batch in C, with only the cipher called from Python: a second parser of frames, and about 150 lines.
-- The work after a read is done outside the queue, so the queue does not see that overload. Up to 1,024 searches then wait, which is the second of latency above.
+
+## When the reads fall behind
+
+The queue sees neither the wait for a thread nor the work after a read. So up to 1,024 searches waited, which is the second of latency above, and
+further ones went on to the long searches' queue.
+
+| Option | Verdict |
+| --- | --- |
+| Put a search back into the queue after each read | Not built. The backlog is before the read, not after it, and the queue would refuse searches whose reads have been paid for |
+| Start no search while the threads are behind | Not built. Tenants in memory would wait for the disk too |
+| **The queue's own rule (`base/backlog.py`), for the wait for a first read** | Chosen. Searches that have had a turn go first, and are never refused |
+
+`rows_on_disk.py --seconds 5 --kept 0 --connections 1500`, old and new in turn, on two cores of a crowded machine. For the first row each read was made
+to sleep 0.2 ms, so that the threads could serve about 525 searches a second, and a call took 80 ms.
+
+| | Before: p99 of those served, ms; failed | After |
+| --- | --- | --- |
+| A slow disk, 750 a second | 4,282, 5,513, 5,356; 0%, 3%, 0% | 390, 376, 392; 32%, 34%, 30% |
+| The real disk, 1,200 a second | 241, 110, 149; 28%, 2%, 7% | 116, 61, 192; 24%, 0%, 11% |
+| The same at 600, beside four busy loops | 230, 344, 223; 19%, 37%, 2% | 186, 128, 220; 10%, 0%, 41% |
+
+In the last two the loop was mostly behind too, so the queue already refused searches, and the differences are within the noise. The run with three nodes was not repeated.
 
 ## Read-ahead
 

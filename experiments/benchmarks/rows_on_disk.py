@@ -3,7 +3,7 @@
 python experiments/benchmarks/rows_on_disk.py FOLDER [--rate 1000] [--seconds 8] [--kept 1 --kept 0.33 --kept 0]
 
 The first run loads the folder, and later ones, of any commit, use it again. `--kept` is the share of each file that
-stays in the page cache: the rest is dropped four times a second.
+stays in the page cache: the rest is dropped four times a second. The quantiles are of the searches that were served.
 """
 
 import argparse
@@ -24,7 +24,7 @@ import uvloop
 from efface.bench.workload import Workload, tenant_name
 from efface.node.local import LocalCluster, NodeGroup
 
-CHUNKS, TENANTS, DIM, CONNECTIONS = 300_000, 100, 384, 128
+CHUNKS, TENANTS, DIM = 300_000, 100, 384
 
 
 def load(folder: Path) -> None:
@@ -48,11 +48,11 @@ def keep_dropping(folder: Path, kept: float, stop: threading.Event) -> None:
             return
 
 
-async def search(group: NodeGroup, rate: float, seconds: float, extra: dict) -> np.ndarray:
+async def search(group: NodeGroup, rate: float, seconds: float, extra: dict, connections: int) -> np.ndarray:
     """Open loop. Returns each search's latency."""
     workload, rng, count = Workload(CHUNKS, TENANTS, DIM), np.random.default_rng(), int(rate * seconds)
     me, idle, latencies = group.configs[0].me, asyncio.Queue(), []
-    for _ in range(CONNECTIONS):
+    for _ in range(connections):
         idle.put_nowait(await asyncio.open_connection(me.host, me.port))
 
     async def one(tenant: int, vector: np.ndarray, due_s: float) -> None:
@@ -100,13 +100,13 @@ def main(options: argparse.Namespace) -> None:
         for kept in options.kept or (1, 0.33, 0):
             threading.Thread(target=keep_dropping, args=(options.folder, kept, stop := threading.Event())).start()
             try:
-                uvloop.run(search(group, options.rate, 2, extra))
+                uvloop.run(search(group, options.rate, 2, extra, options.connections))
                 began_s = cpu_s(group)
-                latencies = uvloop.run(search(group, options.rate, options.seconds, extra))
+                latencies = uvloop.run(search(group, options.rate, options.seconds, extra, options.connections))
                 each_us = (cpu_s(group) - began_s) / len(latencies) * 1e6
             finally:
                 stop.set()
-            p50, p99 = np.quantile(latencies, [0.5, 0.99], method="nearest") * 1e3
+            p50, p99 = np.quantile(latencies[np.isfinite(latencies)], [0.5, 0.99], method="nearest") * 1e3
             failed = np.isinf(latencies).mean()
             print(f"kept {kept}: {each_us:.0f} us, p50 {p50:.1f} ms, p99 {p99:.1f} ms, {failed:.1%} failed", flush=True)
     finally:
@@ -118,6 +118,7 @@ if __name__ == "__main__":
     parser.add_argument("folder", type=Path)
     parser.add_argument("--rate", type=float, default=1000)
     parser.add_argument("--seconds", type=float, default=8)
+    parser.add_argument("--connections", type=int, default=128)
     parser.add_argument("--kept", type=float, action="append")
     parser.add_argument("--extra", default="{}", help="more fields of each search, as JSON")
     main(parser.parse_args())

@@ -14,11 +14,11 @@ import pytest
 
 from efface import AsyncClient, Client
 from efface.api import stream as wire
+from efface.base.backlog import LATE_S
 from efface.client import Chunk, Record, Refused, streams
 from efface.client.attempts import Attempts
 from efface.client.searches import Search
 from efface.client.stream import Stream
-from efface.server.fair_queue import LATE_S
 from tests.cluster.live import own_cluster, within
 from tests.proxies import KINDS, proxy
 

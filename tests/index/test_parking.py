@@ -5,9 +5,13 @@ import json
 
 import pytest
 
+from efface.base.backlog import LATE_S
+from efface.base.errors import Overloaded
+from efface.base.tasks import Signal
 from efface.engine.index import parking
 from efface.engine.index.parking import Parking
 from efface.engine.query import TooLong
+from efface.engine.storage.reader import Reads
 from tests.fakes.disk import MemoryDisk
 from tests.index.harness import TENANT, clustered, numbered, query, record
 
@@ -91,3 +95,34 @@ async def test_a_row_that_is_replaced_and_overwritten_while_a_search_is_parked_i
     node.shelves.chunks[locator] = None
     hits, missed, _ = await outcome
     assert ([hit["text"] for hit in json.loads(hits) if hit["record"] == "r"], missed) == (["second"], False)
+
+
+@pytest.mark.parametrize(("arrivals", "is_overload"), [(2, False), (12, True)])
+async def test_a_backlog_that_stands_is_cut_and_a_quiet_tenant_is_spared(cold, monkeypatch, arrivals, is_overload):
+    """In each tick so many searches come, and the disk answers the calls of the last."""
+    node, _, _ = cold
+    clock, disk, tick = [0.0], MemoryDisk(), Signal()
+    monkeypatch.setattr(parking, "now_s", lambda: clock[0])
+    monkeypatch.setattr(disk, "run", lambda _: tick.wait())
+    monkeypatch.setattr(node.shelves, "fetch", lambda *_: None)
+    lot, outcomes = Parking(node.shelves, disk), {b"busy": [], b"quiet": []}
+
+    def two_rounds():
+        began_s = clock[0]
+        for _ in range(2):
+            yield [Reads("", [0] * 200, [])]
+        return clock[0] - began_s
+
+    for step in range(400):
+        for tenant, count in (b"busy", arrivals), (b"quiet", step % 4 == 0):
+            outcomes[tenant] += lot.run([(tenant, two_rounds()) for _ in range(count * (step < 300))])
+        for _ in range(12):
+            await asyncio.sleep(0)
+        clock[0] += 0.005
+        tick.notify()
+    failures = [outcome.exception() for outcome in outcomes[b"busy"]]
+    assert any(isinstance(failure, Overloaded) for failure in failures) == is_overload
+    last = [outcome.result() for outcome in outcomes[b"busy"][-200 * arrivals :] if not outcome.exception()]
+    assert len(last) >= 200 * min(arrivals, 3.5) and max(last) < 2 * LATE_S
+    assert max(outcome.result() for outcome in outcomes[b"quiet"]) < LATE_S
+    assert not lot.holding(bool, lot.count)

@@ -3,6 +3,9 @@
 What the page cache has for all of them is taken in one call. Those that need more are parked, and a thread makes their
 reads in one call, with the interpreter's lock released. They go on when it returns, so nothing polls, and the loop
 never waits for the disk. Tenants take turns at the threads.
+
+The process's queue sees none of that wait, so the same rule bounds it here: once the backlog stands, late searches are
+refused. Those that have had a turn go first, and are never refused, or their reads would be wasted.
 """
 
 import asyncio
@@ -13,7 +16,10 @@ from typing import Any, TypeVar
 
 from msgspec import Struct
 
+from efface.base.backlog import LATE_S, Backlog
 from efface.base.disk import Disk
+from efface.base.errors import Overloaded
+from efface.base.tasks import now_s
 from efface.engine.index.on_disk import Chunks, Steps
 from efface.engine.query import TooLong
 from efface.engine.storage.reader import Reads
@@ -23,6 +29,7 @@ T = TypeVar("T")
 MOST_PARKED, WAITING_A_TENANT = 1024, 256
 _THREADS = 4
 _READS_A_CALL = 400  # and those of one more search. Their rows then take the loop about two milliseconds
+_TOO_MANY = "too many searches wait for this node's disk"
 
 
 class _Search(Struct, eq=False):
@@ -31,13 +38,16 @@ class _Search(Struct, eq=False):
     outcome: asyncio.Future[Any]
     asked: list[Reads]
     number: int = 0  # from when it is first parked
+    since_s: float = 0.0
 
 
 class Parking:
-    def __init__(self, chunks: Chunks, disk: Disk) -> None:
+    def __init__(self, chunks: Chunks, disk: Disk, has_help: Callable[[], bool] = bool) -> None:
         self._chunks, self._disk = chunks, disk
         self._parked: dict[_Search, None] = {}  # until they hold nothing, even if they are cancelled
-        self._waiting: dict[bytes, deque[_Search]] = {}  # those of them that no thread has
+        self._waiting: dict[bytes, deque[_Search]] = {}  # those of them that have had no turn
+        self._begun: deque[_Search] = deque()  # and those that need another
+        self._backlog = Backlog(lambda: sum(map(len, self._waiting.values())), has_help)
         self._readers: set[asyncio.Task[None]] = set()
         self._is_starting = False
         self._progress = asyncio.Event()
@@ -94,23 +104,25 @@ class Parking:
         return False
 
     def _park(self, search: _Search) -> None:
-        if not search.number:
-            if len(self._parked) >= MOST_PARKED or len(self._waiting.get(search.tenant, ())) >= WAITING_A_TENANT:
-                self._end(search, TooLong())
-                return
+        if search.number:
+            self._begun.append(search)
+        elif len(self._parked) >= MOST_PARKED or len(self._waiting.get(search.tenant, ())) >= WAITING_A_TENANT:
+            self._end(search, TooLong())
+        else:
             search.number = self.count = self.count + 1
-            self._parked[search] = None
-        self._waiting.setdefault(search.tenant, deque()).append(search)
+            search.since_s, self._parked[search] = now_s(), None
+            self._waiting.setdefault(search.tenant, deque()).append(search)
         self._start_reader()
 
     def _start_reader(self) -> None:
         """It begins in the loop's next turn, with all that has been parked by then."""
-        if self._waiting and not self._is_starting and len(self._readers) < _THREADS:
+        if (self._waiting or self._begun) and not self._is_starting and len(self._readers) < _THREADS:
             self._is_starting = True
             self._readers.add(asyncio.create_task(self._read()))
 
     async def _read(self) -> None:
         self._is_starting, searches = False, self._take_turns()
+        self._refuse_late()
         self._start_reader()
         try:
             if asked := [reads for search in searches if not search.outcome.done() for reads in search.asked]:
@@ -125,11 +137,23 @@ class Parking:
         self._start_reader()
 
     def _take_turns(self) -> list[_Search]:
-        searches, reads, waiting = [], 0, self._waiting
-        while waiting and reads < _READS_A_CALL:
-            own = waiting.pop(tenant := next(iter(waiting)))
-            searches.append(search := own.popleft())
+        searches, reads = [], 0
+        while (self._begun or self._waiting) and reads < _READS_A_CALL:
+            searches.append(search := self._begun.popleft() if self._begun else self._next_in_turn())
             reads += sum([len(each.locators) for each in search.asked])
-            if own:
-                waiting[tenant] = own
         return searches
+
+    def _next_in_turn(self) -> _Search:
+        own = self._waiting.pop(tenant := next(iter(self._waiting)))
+        if len(own) > 1:
+            self._waiting[tenant] = own
+        return own.popleft()
+
+    def _refuse_late(self) -> None:
+        now, waiting = now_s(), self._waiting
+        if self._backlog.must_be_cut(now, min([own[0].since_s for own in waiting.values()], default=now)):
+            for tenant, own in list(waiting.items()):
+                while own and own[0].since_s <= now - LATE_S:
+                    self._end(own.popleft(), Overloaded(_TOO_MANY))
+                if not own:
+                    del waiting[tenant]
