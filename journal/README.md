@@ -152,6 +152,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [A compare-and-swap in a folder, and buckets as they are](object-stores.md)
 - [Moving the bundle without a gap](succession.md)
 - [The recovery bundle as the outside witness](outside-witness.md)
+- [One recovery log for the cluster, with mirrors](recovery-log.md)
 - [The lease of the bundle, and the wait after a restore](bundle-lease.md)
 - [The look for a claim leaves the usual search's path](recent-values.md)
 - [Every cluster has a bundle, and how a lone node founds one](founding.md)
