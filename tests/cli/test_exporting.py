@@ -1,6 +1,7 @@
 """`efface export` and `efface tenants`, on real nodes."""
 
 import json
+import time
 import uuid
 from pathlib import Path
 
@@ -37,6 +38,8 @@ def tenant(client):
     client.put_tenant(name, shards=2)
     plain = [Record(f"r{n}", [f"p{n % 7}"], [Chunk(f"text {n}", [1.0, n])], meta={"n": n}) for n in range(2100)]
     client.put_records(name, plain + ODD)
+    while not all(chunk.vector for chunk in contents(client, name)["NULL"][1]):
+        time.sleep(0.05)  # for the built-in worker, or two exports would differ
     return name
 
 

@@ -1,6 +1,7 @@
 """The console says only what is true."""
 
 import itertools
+import re
 import time
 
 import pytest
@@ -70,7 +71,8 @@ def test_enter_ticks_a_box_and_erases_nobody(erasing, api, tenant):
 
 def test_a_click_that_was_meant_for_include_them_erases_nobody(erasing, api, tenant):
     page, sent = erasing, []
-    page.on("request", lambda sends: sends.method == "POST" and "/erasures" in sends.url and sent.append(sends))
+    is_erasing = re.compile("/v1/tenants/.*/erasures").search  # the list of erasures is polled with a POST too
+    page.on("request", lambda sends: sends.method == "POST" and is_erasing(sends.url) and sent.append(sends))
     page.clock.install()
     preview(page, tenant, "u7")
     page.clock.pause_at(time.time() + PATIENCE_S)
