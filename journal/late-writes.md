@@ -72,3 +72,8 @@ again for every one that won, which added to the load.
 One client wrote one record 600 times in three seconds, to three nodes on two crowded cores. Before, 177 writes had ended 25 s later, with a median of 14.5 s.
 Now all end, with a median of 41 ms and a p99 of 183 ms. That is one run each. Writes of different clients, and batches, still contend as before.
 A shared try whose reply is lost can leave several callers with `Unavailable`, where it used to leave one.
+
+**One try of a record at a time was built, and lost** (`experiments/one_try_at_a_time.patch`). A record remembers eight writes. So if a try is in
+doubt for 12 s while the same client's later writes pass it, its caller gets `Unavailable`. With the patch the later ones wait: in the simulation all
+of 140 writes were stored, in order, in under 30 requests. But then one node that answers probes and hangs on writes holds every write of a hot record for
+15 s, where it now holds only those that it has got.

@@ -41,3 +41,20 @@ def with_nonce(seen: str | None, items: list[bytes]) -> str | None:
 
 def without_nonce(seen: str) -> str:
     return seen.rsplit(NONCE, 1)[0]
+
+
+def with_news(held: str | None, sent: str, answered: str) -> str:
+    """The token to keep after a reply, which repeats what was `sent` for the shards that the write did not reach.
+
+    Those seqnos may be older than the ones that other replies have brought meanwhile.
+    """
+    if answered == sent:
+        return held or without_nonce(sent)
+    if not held or held == without_nonce(sent):
+        return answered
+    (owner, *parts), (held_owner, *held_parts) = answered.split("."), held.split(".")
+    if owner != held_owner:
+        return answered
+    old = set(sent.split("."))
+    by_shard = {part.partition("-")[0]: part for part in (*held_parts, *(part for part in parts if part not in old))}
+    return ".".join([owner, *by_shard.values()])

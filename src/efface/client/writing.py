@@ -19,7 +19,7 @@ from efface.client.encoding import batches, batches_by_id
 from efface.client.forks import PerProcess
 from efface.client.halving import after_some, change_in_parts
 from efface.client.session import Session
-from efface.client.tries import Try, blank_token, with_nonce, without_nonce
+from efface.client.tries import Try, blank_token, with_news, with_nonce, without_nonce
 
 FENCED_PAUSES = 3  # that grow. With more, a writer that keeps losing a record to others would get ever fewer chances
 FENCED_ROUNDS = 3  # that a batch gets whatever `retry_s` is: a new `seen` is no failure of a node
@@ -87,7 +87,7 @@ class Writer:
                 is_fenced=tenant is not None, outlasts_crowds=True, after_doubt=doubt,
             )  # fmt: skip
             if tenant is not None:
-                tokens[tenant] = reply.seen
+                tokens[tenant] = with_news(tokens.get(tenant), this.seen or "", reply.seen)
             return reply
 
         async def check(items: list[bytes]) -> int | None:
