@@ -40,6 +40,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 ## A check went out of date
 
 - [An outage that was long past let a thawed machine serve an erased person](past_outage_spares_a_look.md)
+- [A slow reply from one shard undid the `seen` that another had given](slow_reply_undoes_seen.md)
 - [A cluster that was being replaced could abandon the place with the claim](abandon_during_restore.md)
 - [A snapshot held an artifact without its source](artifact_lost_by_snapshot.md)
 - [An audit buried an artifact on a replica that had just become a learner](audit_of_a_new_learner.md)
@@ -828,6 +829,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## A report said the wrong thing
 
+- [The benchmark called a full disk a broken promise](benchmark_hides_full_disk.md)
 - [`move --abandon` said `done`, and moved nothing](abandon_says_done_and_moves_nothing.md)
 - [`erase --wait` called an abandoned copy gone](abandoned_copy_still_called_gone.md)
 - [A case was called whole though a restore had forgotten one of its erasures](case_is_called_whole_after_trusted_restore.md)

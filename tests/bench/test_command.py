@@ -159,6 +159,7 @@ async def test_a_stopped_run_gives_its_figures_and_is_not_valid(tmp_path):
         ("--scale 0.001 --erasures 5000", "more than half"),
         ("--profile helpdesk --mode hybrid", "leave out --mode"),
         ("--profile helpdesk --summaries-per-record 2", "has no summaries"),
+        ("--chunks 10000000000 --dim 4096", "set TMPDIR to a larger disk"),
         ("--merge", "go together"),
         (f"--merge {__file__}", "cannot merge"),
         (f"--cluster {__file__}", "not a client.toml"),

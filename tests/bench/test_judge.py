@@ -92,6 +92,14 @@ def test_one_broken_condition_voids_the_run(spoil, complaint):
     assert not report.valid
 
 
+def test_a_write_that_was_never_acknowledged_is_reported_with_its_commonest_causes():
+    result, others = sound(), Evidence()
+    for cause in "timed out", "the disk is full", "the disk is full":
+        others.fail(Fault.UNACKNOWLEDGED, OSError(cause))
+    result.run.evidence.absorb(others, others)
+    assert judge([result]).broken == [f"{Fault.UNACKNOWLEDGED} (6 times; 4 of 'the disk is full'; 2 of 'timed out')"]
+
+
 def test_slowness_outside_the_burst_does_not_count():
     result = sound()
     result.run.seconds.update({42: second(0, 1000), 133: second(0, 1000)})

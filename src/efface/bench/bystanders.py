@@ -62,8 +62,8 @@ class _Bystanders:
         records, sent_s = as_requests(new, owners_of(workload, new.numbers)), self._clock.now()
         try:
             results = await self._client.put_records(tenant_name(new.tenant), records)
-        except Unavailable:
-            evidence.fault(Fault.UNACKNOWLEDGED)
+        except Unavailable as error:
+            evidence.fail(Fault.UNACKNOWLEDGED, error)
             return
         evidence.time("written" if due_s >= self._plan.burst_at_s else "written calmly", self._clock.now() - due_s)
         self.result.writes.append(Write(call, new.tenant, results[0].version or 0, sent_s, self._clock.now()))

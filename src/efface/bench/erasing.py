@@ -73,8 +73,8 @@ async def erase(plan: Plan, aims: list[Aim], victims: Victims, clock: Clock, sto
             return
         try:
             erasing = await client.erase(tenant_name(tenant), target, reference=plan.reference, near="ignore")
-        except Unavailable:
-            evidence.fault(Fault.UNACKNOWLEDGED)
+        except Unavailable as error:
+            evidence.fail(Fault.UNACKNOWLEDGED, error)
             return
         result.acknowledged_s[victim] = clock.now()
         evidence.time("blocked", clock.now() - due_s)

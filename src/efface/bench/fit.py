@@ -1,14 +1,33 @@
-"""Refuses a run whose options do not fit what the cluster holds. The judge would blame the cluster for that."""
+"""Refuses a run that does not fit what the cluster holds, or its disk. The judge would blame the cluster for that."""
 
+import shutil
+
+from efface.base.reserve import reserve_of
 from efface.bench.counting import count_erasures
 from efface.bench.people import WIDE_PERSON, Roster, subject_id
 from efface.bench.plan import LEAVING_TENANT, Plan
-from efface.bench.workload import CHUNKS_PER_RECORD, RECORDS_PER_BLOCK, record_id, tenant_name
+from efface.bench.workload import CHUNKS_PER_RECORD, RECORDS_PER_BLOCK, WORD_BYTES, record_id, tenant_name
 from efface.client import AsyncClient
+
+REPLICAS = 3
 
 
 class Misfit(Exception):
     """Nothing has been written or erased."""
+
+
+def check_room(plan: Plan, nodes: int, folder: str) -> None:
+    """For a cluster that has all its nodes in this folder. The estimate is 3 to 8% too low."""
+    workload, (total, _, free) = plan.workload, shutil.disk_usage(folder)
+    text = workload.words * WORD_BYTES // (CHUNKS_PER_RECORD if workload.least_text else 1)
+    content, index = 4 * workload.dim + text, workload.dim + text // 2
+    stored = workload.chunks + plan.chunk_writes_per_s * (plan.window_ends_s - plan.writes_at_s)
+    needed = stored * min(nodes, REPLICAS) * (content + index) + workload.chunks * content * plan.snapshot
+    if (needed := needed + reserve_of(total)) > free:
+        raise Misfit(
+            f"this run needs {needed / 1e9:.1f} GB in {folder}, which has {free / 1e9:.1f}; "
+            "set TMPDIR to a larger disk, or use --scale or --no-snapshot"
+        )
 
 
 async def check(plan: Plan) -> None:

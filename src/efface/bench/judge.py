@@ -60,7 +60,7 @@ def judge(results: Sequence[Result], whole: bool = True) -> Report:
     stages: list[Load | Run | Finale] = [*loads, *runs, *finales]
     evidence = Evidence().absorb(*(stage.evidence for stage in stages))
     evidence.fault(Fault.LEAK, leaks(runs))
-    report.broken = [f"{fault} ({times} times)" for fault, times in evidence.faults.items()]
+    report.broken = list(map(evidence.describe, evidence.faults))
     if runs:
         _judge_run(report, runs)
     if loads:

@@ -1,5 +1,6 @@
 """What one part of a run saw: plain observations, with no verdict. The parts' files are judged together."""
 
+from collections import Counter
 from enum import StrEnum
 from typing import Any, Literal
 
@@ -8,6 +9,7 @@ from msgspec import Struct, field
 from efface.bench.histogram import Histogram
 
 WHOLE_TENANT = -1  # Stands for a person's number when the target is the tenant that leaves.
+CAUSES_SHOWN = 3
 
 Sample = dict[str, float]  # One node's metrics.
 
@@ -37,10 +39,23 @@ class Evidence(Struct):
     sightings_s: dict[int, float] = {}
     counts: dict[str, int] = {}
     timings: dict[str, list[float]] = {}
+    causes: dict[Fault, dict[str, int]] = {}  # The errors behind a fault, and how often each came.
 
     def fault(self, fault: Fault, times: int = 1) -> None:
         if times:
             self.faults[fault] = self.faults.get(fault, 0) + times
+
+    def fail(self, fault: Fault, error: Exception) -> None:
+        self.fault(fault)
+        self._blame(fault, str(error), 1)
+
+    def _blame(self, fault: Fault, cause: str, times: int) -> None:
+        causes = self.causes.setdefault(fault, {})
+        causes[cause] = causes.get(cause, 0) + times
+
+    def describe(self, fault: Fault) -> str:
+        commonest = Counter(self.causes.get(fault)).most_common(CAUSES_SHOWN)
+        return f"{fault} ({self.faults[fault]} times{''.join(f'; {times} of {cause!r}' for cause, times in commonest)})"
 
     def sight(self, victim: int, sent_s: float) -> None:
         self.sightings_s[victim] = max(sent_s, self.sightings_s.get(victim, sent_s))
@@ -55,6 +70,9 @@ class Evidence(Struct):
         for other in others:
             for fault, times in other.faults.items():
                 self.fault(fault, times)
+            for fault, causes in other.causes.items():
+                for cause, times in causes.items():
+                    self._blame(fault, cause, times)
             for victim, sent_s in other.sightings_s.items():
                 self.sight(victim, sent_s)
             for name, times in other.counts.items():

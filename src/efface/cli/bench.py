@@ -16,7 +16,7 @@ import msgspec
 import uvloop
 
 from efface.bench import stages
-from efface.bench.fit import Misfit
+from efface.bench.fit import Misfit, check_room
 from efface.bench.judge import Report, judge
 from efface.bench.plan import Plan
 from efface.bench.profiles import PROFILES
@@ -140,10 +140,12 @@ def bench(merge: bool, results: tuple[Path, ...], **given: Any) -> None:
 def _measure(given: dict[str, Any]) -> Report:
     try:
         plan = _plan(given)
+        if not given["client_toml"]:
+            check_room(plan, given["nodes"], tempfile.gettempdir())
         victims = Victims.choose(plan)
         if given["client_toml"]:
             find_nodes(given["client_toml"], None, None, None)
-    except ValueError as error:
+    except (ValueError, Misfit) as error:
         raise click.UsageError(str(error)) from error
     chosen = given["chosen"] or stages.STAGES
     if given["client_toml"] is None and ("load" not in chosen or plan.parts > 1 or plan.round):
