@@ -8,7 +8,6 @@ meets cold caches, so a step that takes 30 µs in a loop takes 150 to 300 there.
 
 | Where | What it was | Now |
 | --- | --- | --- |
-| Notes of refused writes | Up to 60 a minute for each serving process waited for an entry of their own. A full run refuses 7,000 records | They count as a flood from the fourth. 200 refused writes in 20 s make under 15 entries, where they made over 60. The count is in a file meanwhile, so only a power cut can lose it |
 | Waking a store for an entry | A call and its reply | An eventfd (`base/bells.py`). In an earlier trial the calls of a burst fell from 9,050 to 640, and the gain in CPU was within the noise. It is kept because the simulation now rings the same bell |
 | Tasks that wait for a state of the log | Every entry woke each: 0.6 of the stores' 20 s while 5,000 erasures arrived | The condition is tested where the entry is applied |
 | The snapshots' purge | 200,000 switches of threads for 1,000 tenants. A thread must fetch the interpreter's lock after each system call, from a loop that is busy. About half of 17 s was that | Short objects that are in the page cache of the machine's own disk are read on the loop. `RESOLVE_CACHED` and `RWF_NOWAIT` make sure that nothing waits |
@@ -19,6 +18,9 @@ Only the counts were compared before and after. Each gain in CPU is below the no
 
 ## What was tried or weighed, and left
 
+- **Counting refused writes as a flood from the fourth in a minute.** Up to 60 a minute for each serving process wait for an entry, and a full run refuses 7,000 records.
+  With the lower limit, 200 refused writes in 20 s made under 15 entries, where they make over 60. It was built and taken out again. Such a write tells its sender who is erased,
+  and the manual promises that a token's first 60 outlast a power cut or a lost disk. In the simulation a power cut then lost 36 of 59 calls, for a gain in CPU that was below the noise.
 - **etcd's runtime.** An entry costs the three members 5.0 to 8.3 ms. Three rounds of 100 appends, taking turns: 8.3, 7.6 and 7.8 as it is; 8.3, 6.4 and 6.0 with one thread;
   6.8, 5.0 and 8.3 with `GOGC=400`. The client's own CPU varied as much, so neither is a proven gain. One thread would also stand still in each `fdatasync`. Only fewer entries cut this cost for certain.
 - **Waking a store only when a search needs the tombstone.** Every write makes the stores of its shard catch up with the log, 40 times a second on the help desk. So few more erasures would share a wake-up.

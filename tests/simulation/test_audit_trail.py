@@ -43,17 +43,19 @@ async def test_a_count_of_look_ups_is_exact_or_says_that_it_is_a_lower_bound(sho
     assert ("at least" in lines[0]) == (calls >= FLOOD) and "at least" not in "".join(lines[1 - FLOOD :])
 
 
+@pytest.mark.parametrize(("calls", "power"), [(FLOOD - 1, True), (200, False)])
 @simulated(nodes=1)
-async def test_writes_that_meet_an_erased_person_are_all_counted_in_few_entries(shop):
+async def test_only_a_power_cut_in_a_flood_loses_a_write_that_met_an_erased_person(shop, calls, power):
     await shop.store(record("r", "text", who="ada"))
     await shop.erase("ada")
-    for number in range(200):
+    for number in range(calls):
         await shop.ask("write_records", s.WriteRecords([record(f"late-{number}", "text", who="ada")]))
         await asyncio.sleep(0.1)
-    shop.world.machines["n1"].kill_process(Address("n1", "serve", 0))
+    (machine := shop.world.machines["n1"]).kill(power=power)
+    machine.start()
     lines = [one.detail for one in (await shop.ask("audit", s.Period(limit=1000))).entries if one.action == "look_up"]
-    assert sum(int(line.split()[-4]) for line in lines) == 200
-    assert len(lines) < 15 and lines[-1] == "write_records: 1 call, 1 target"
+    assert sum(int(line.split()[-4]) for line in lines) == calls
+    assert len(lines) < FLOOD + 15 and lines[-1] == "write_records: 1 call, 1 target"
 
 
 @simulated(nodes=1)

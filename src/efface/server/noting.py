@@ -6,7 +6,7 @@ count, so the lines of a flood say "at least", and the first of them is noted be
 """
 
 import asyncio
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -21,7 +21,6 @@ FIRST_GAP_S, LONGEST_GAP_S = 0.25, 60.0
 WRITE_WAIT_S = 1.0
 TALLIES_A_NOTE = 500
 FLOOD = 60  # calls of one token in a minute: its refusals, or one kind of look-up
-FLOOD_OF_WRITES = 4  # that meet an erased person. After a burst, a client that is behind sends them by the thousand
 HURRIES = 10  # the notes that a flood can call for in a minute, by lines that the last minute lacks
 SEVERAL = "several"  # in place of a token, a route or a reason
 SEARCH = "search"
@@ -50,7 +49,7 @@ class _Recent:
 
 @dataclass
 class _Caller:
-    calls: _Recent
+    calls: _Recent = field(default_factory=lambda: _Recent(FLOOD))
     hurries: _Recent = field(default_factory=lambda: _Recent(HURRIES))
     note: int = 0  # the last that it has waited for
 
@@ -63,7 +62,7 @@ class Noting(Front):
         self._draft = DraftNote(self.env)
         self._unsent = deque((draft, note, list[Line]()) for draft, note in DraftNote.left_over(self.env))
         self._noted_s: dict[Line, float] = {}
-        self._callers = dict[tuple[str, str], _Caller]()  # by token and route; no route for refusals
+        self._callers = defaultdict[tuple[str, str], _Caller](_Caller)  # by token and route; no route for refusals
         self._sent_s = -FIRST_GAP_S
         self._made = self._landed = self._awaited = 0  # notes, by their numbers
         self._counted, self._hurried, self._noted, self._sending = Signal(), Signal(), Signal(), asyncio.Lock()
@@ -96,11 +95,9 @@ class Noting(Front):
         """A search must not need the control store, so each is counted as in a flood."""
         self._keep(self._add_to_tally(grant, SEARCH, tenant, 1, ""), is_flood=True)
 
-    def note_call(
-        self, grant: s.Grant, route: str, tenant: str, targets: int = 0, refusal: str = "", flood: int = FLOOD
-    ) -> int:
+    def note_call(self, grant: s.Grant, route: str, tenant: str, targets: int = 0, refusal: str = "") -> int:
         line = self._add_to_tally(grant, route, tenant, targets, refusal)
-        caller = self._callers.setdefault((grant.id, "" if refusal else route), _Caller(_Recent(flood)))
+        caller = self._callers[grant.id, "" if refusal else route]
         is_flood = caller.calls.is_full
         caller.calls.times_s.append(now_s())
         self._keep(line, caller.calls.is_full)
@@ -120,7 +117,7 @@ class Noting(Front):
     async def note_erased(self, grant: s.Grant, route: str, tenant: str, reply: s.WriteResults) -> s.WriteResults:
         """Results that tell who is erased count as a look-up. The rest is stored, so the reply goes anyway."""
         met = sum(result.status in ("erased", "has_erased_subject") for result in reply.results)
-        if met and (note := self.note_call(grant, route, tenant, met, flood=FLOOD_OF_WRITES)):
+        if met and (note := self.note_call(grant, route, tenant, met)):
             await attempt(self.until_noted(note, WRITE_WAIT_S))
         return reply
 
