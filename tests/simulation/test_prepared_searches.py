@@ -147,12 +147,20 @@ async def test_it_is_refused_or_partial_after_a_change_of_model_and_empty_once_t
     for _ in range(8):
         assert (await shop.once("search", s.Search(near(0), model="new"))).reembedding
     await fill(other := shop.other("other"))
-    other = await prepare(other)
-    before = prepared_count(shop)
-    await other.erase(everything=True)
-    await asyncio.sleep(1)  # until the gate is open again, and would let it search the slices that are left
+    await (other := await prepare(other)).erase(everything=True)
     assert [await nearest(other, 0) for _ in range(8)] == [None] * 8
-    assert prepared_count(shop) == before
+    await asyncio.sleep(1)
+    assert not await other.is_stored(s.Record("r0", ["p0"], [s.Chunk("a", STORED[0].tolist())]))
+    assert [await nearest(other, 0) for _ in range(8)] == [None] * 8
+
+
+@simulated()
+async def test_a_tenant_that_has_gone_is_not_searched_whatever_the_gate_and_the_index_say(shop):
+    await fill(shop)
+    shop = await prepare(shop)
+    for _, service in shop.world.machines["n1"].services.values():
+        service.searcher._state.tenants[shop.world.digests.tenant(shop.name)].gone = True
+    assert [await nearest(shop, 0) for _ in range(8)] == [None] * 8
 
 
 @simulated()
