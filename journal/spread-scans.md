@@ -40,6 +40,9 @@ with short real queries. The machine was too crowded for times to mean much.
 | e5, k = 10 | 26,153; 0.992 | 31,261; 0.989 | 30,622; 0.987 | 31,036; 0.989 | 30,487; 0.985 |
 | k = 100, half pass | 34,128; 1.000 | 38,384; 0.999 | 34,375; 0.994 | 38,624; 0.999 | 34,635; 0.994 |
 
+A search for a stored row's own vector misses that row a little more often than before. Of 20,000 rows of 64 dimensions in two to eight parts, it missed
+0 to 23, against 0 to 16, and of the reference's in eight parts 6, against 5. A whole first round for each part cut the 23 to 13, and left the others.
+
 ## What stands in the way
 
 We expected a plain search for ten hits to gain too. It does not, and scans 3 or 4% more. It scans about as much as a search for 100, which

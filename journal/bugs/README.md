@@ -186,6 +186,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## Silence was taken for proof
 
+- [A thawed machine read a claim, and went on serving since the bundle had moved](claim_behind_a_move.md)
 - [The check of capitals passed when a replica was silent](capitals_check_fails_open.md)
 - [A shard that came back empty still held up its neighbours](emptied_shard_holds_neighbour.md)
 - [A shard whose three disks were emptied came back healthy](emptied_shard_is_healthy.md)

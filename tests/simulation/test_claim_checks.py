@@ -5,21 +5,26 @@ import itertools
 
 import pytest
 
+from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.succession import HEARTBEAT_S
 from efface.gate.glances import GLANCE_S
+from tests.set_up import need
+from tests.simulation import archive_faults
 from tests.simulation.bundling import bundle_away
 from tests.simulation.loop import current
 from tests.simulation.mirror_faults import place_away
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import reach, simulated
 from tests.simulation.test_stopped_machines import (
     prepare_a_restore,
     resume_after_a_restore,
     stand_still_through_a_restore,
 )
+
+ELSEWHERE = "/elsewhere"
 
 
 def count_looks(shop):
@@ -113,5 +118,40 @@ def test_a_thawed_machine_with_no_bundle_serves_only_until_that_is_back_or_its_l
                 assert not await attempt(old.once("get_record", id="a"))
         await asyncio.sleep(2 * HEARTBEAT_S)
         assert not await attempt(old.once("get_record", id="a"))
+
+    run()
+
+
+async def resume_after_a_restore_and_a_move(shop):
+    async def move():
+        moved = await archive_faults.move_to(shop.world, s.Places(bundle_path=ELSEWHERE))
+        need(moved.state == "done", f"a move, which is {moved}")
+
+    return await stand_still_through_a_restore(shop, await prepare_a_restore(shop), move)
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_a_claim_counts_though_the_bundle_has_since_moved_out_of_the_old_machines_reach(is_local):
+    @simulated(nodes=1, bundle_lease_s=60.0, local_bundle=is_local)
+    async def run(shop):
+        old = await resume_after_a_restore_and_a_move(shop)
+        with place_away(old.world, ELSEWHERE):
+            for _ in range(20):
+                assert not await attempt(old.once("get_record", id="a"))
+                await asyncio.sleep(1)
+
+    run()
+
+
+@pytest.mark.parametrize("how", ["failing", "hanging"])
+@pytest.mark.parametrize("mirrors", ["/mirror", "/mirror,s3://bucket/second"])
+def test_a_thawed_machine_with_no_bundle_meets_the_claim_in_a_mirror(mirrors, how):
+    @simulated(nodes=1, bundle_lease_s=20.0, bundle_mirrors=mirrors)
+    async def run(shop):
+        await reach("the mirrors to join", lambda: shop.world.etcd.state.bundle.mirrors.written)
+        await asyncio.sleep(10)
+        old = await resume_after_a_restore(shop)
+        with place_away(old.world, old.bundle.place, how=how):
+            assert not await attempt(old.once("get_record", id="a"))
 
     run()

@@ -19,7 +19,7 @@ async def resume_after_a_restore(shop):
     return await stand_still_through_a_restore(shop, await prepare_a_restore(shop))
 
 
-async def stand_still_through_a_restore(shop, taken):
+async def stand_still_through_a_restore(shop, taken, then=None):
     """Returns the old cluster, at the instant when it resumes. The new one has erased the record `a`."""
     loop, machines = shop.world.loop, list(shop.world.machines.values())
     for machine in machines:
@@ -27,6 +27,8 @@ async def stand_still_through_a_restore(shop, taken):
     frozen_s = loop.now_s
     old = Tenant(await restoring.restore(shop.clients, (taken, 0)))
     await shop.certificate(await shop.erase("ada"))
+    if then:
+        await then()
     missed_s = loop.now_s - frozen_s
     for machine in machines:
         for env in machine.envs.values():

@@ -39,7 +39,7 @@ class ClaimReader:
         mirrors = {mark: self._bundle_in(place) for mark, place in places.items()}
         return await generation_in(mirrors, origin, generation, timeout_s)
 
-    async def read(self, place: str, origin: str) -> int:
+    async def read(self, place: str, origin: str, generation: int) -> int:
         """A conditional read. Raises ArchiveError if the bundle is not there."""
         bundle, tail = self._bundle_in(place), None
         before = self._read.get(place)
@@ -47,7 +47,7 @@ class ClaimReader:
             tail = before[1] if before and stored == before[0] else bundle.decode(stored)
             self._read[place] = stored, tail
             if tail.moved_to:
-                _, tail = await follow_moves(bundle, self._open_store, only_reads=True)
+                _, tail = await follow_moves(bundle, self._open_store, True, generation)
         if tail is None or tail.origin != origin:
             raise ArchiveError(f"the recovery bundle is missing from {place}")
         return tail.generation
