@@ -64,3 +64,24 @@ Two costs are left that could go without that.
   replica trains and calibrates alone, and a calibration costs 22 ms or more however small the part is.
 - **A hot record that is written with `"seen": "*"`** is fenced whenever another try has changed it since this serving process last heard from its shard. Each such
   try is planned and then sent again. With more writes than four cores could take, that gave a p99 of 3 to 11 s. The Python client sends its waiting writes of a record together.
+
+## At the help desk's full size
+
+No change came of this, but it says where the rest goes. All is from single runs, and all but the profile from a crowded machine.
+
+- **The disk grows by the writes themselves.** An update appends 23 KB on each replica, and its old version is zeroed in place until its file is half dead.
+  A run's writes are over 2 GB. With 17.4 GB of replicas and 4 of snapshot, [24 GB were too few](bugs/benchmark_hides_full_disk.md).
+- **The bytes that are written come in waves.** Each minute's sweep zeroes the old versions: for about 12 s the stores passed 28 to 100 MB/s to the kernel, where they
+  otherwise passed 8 to 14. On a disk that is nearly full it also compacts small slices. A calm phase of 20 s may hold a whole sweep or none. That is the likely
+  cause of a calm phase with 152 MB/s and 4.25 cores beside a burst with 50 and 3.0, and of a negative `burst_cpu_s` for the stores. It was not shown on that machine.
+- **`write_bytes` in `/proc/PID/io` was seven times what was written,** on ext4 under a recent kernel, probably since it counts whole large folios.
+- **Walks over every slice** (gauges, weights, half-made writes) are 3% of the stores' time in Python at 5,000 tenants.
+- **The coordinator's 30 CPU-s of the burst** are about half the snapshot's purge and its check, a thin slice at a time. Writing a slice's key file
+  takes 2 to 3.5 ms and 24 to 41 waits, because its thread fetches the interpreter's lock after each system call.
+
+| Tried for the key files | Result for one file, in three alternating runs. CPU leaves out the stand-in for the search |
+| --- | --- |
+| Write with no file object, which spares three calls | 39, 41 and 39 waits became 36, 34 and 35. CPU did not fall |
+| Write those that wait in one thread, with one sync of the folder (`experiments/grouped_puts.py`) | 3.5, 2.4 and 2.2 ms of CPU became 1.8, 2.0 and 1.7, with 6 waits. But 2.4, 2.6 and 2.4 ms of wall time became 3.2, 4.9 and 4.4, since the files are synced in turn. Certificates wait for that |
+
+The likely cure is one key file for many thin slices, which changes the snapshots' format.
