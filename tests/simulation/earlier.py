@@ -11,6 +11,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control import model
 from efface.cluster.control.log import Log
 from efface.shard.facts.saving import Saving
+from efface.shard.jobs import refresh
 from efface.shard.spread import linking
 from efface.upgrade import passes
 from tests.simulation.scripted import Tenant, reach, simulated
@@ -42,6 +43,10 @@ def entries_of(format: int) -> contextlib.AbstractContextManager[object]:
     return patch.object(Log, "next_entry", earlier_entry)
 
 
+def _cited_only_on_the_first_shard(tenant: model.Tenant, records: list[bytes]) -> dict[int, list[bytes]]:
+    return {tenant.shards[0]: records} if records else {}
+
+
 def founded_by(format: int, **shape: Any) -> Callable[[Callable[..., Any]], Callable[..., None]]:
     """As `simulated`. The release with this format of the log runs until the script calls `upgrade`."""
 
@@ -54,6 +59,7 @@ def founded_by(format: int, **shape: Any) -> Callable[[Callable[..., Any]], Call
                 _acting.enter_context(patch.object(passes, "begin", AsyncMock()))
                 _acting.enter_context(patch.object(model.Tenant, "keeps_remote_record", _only_on_the_first_shard))
                 _acting.enter_context(patch.object(linking, "_tell_former_owners", AsyncMock()))
+                _acting.enter_context(patch.object(refresh, "citers", _cited_only_on_the_first_shard))
                 _acting.enter_context(without_facts)
                 run(**parameters)
 
