@@ -187,6 +187,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 ## Silence was taken for proof
 
 - [A thawed machine read a claim, and went on serving since the bundle had moved](claim_behind_a_move.md)
+- [Old disks served erased people because the mirror took a second to read](slow_mirror_hides_old_disks.md)
 - [The check of capitals passed when a replica was silent](capitals_check_fails_open.md)
 - [A shard that came back empty still held up its neighbours](emptied_shard_holds_neighbour.md)
 - [A shard whose three disks were emptied came back healthy](emptied_shard_is_healthy.md)

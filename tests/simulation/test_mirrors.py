@@ -1,6 +1,7 @@
 """Mirrors of the recovery log: any one place may be away, and a restore still undoes nothing."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
@@ -208,6 +209,15 @@ async def test_a_place_that_is_in_use_or_that_a_node_cannot_see_does_not_join(sh
     await work_on(shop, 1, 0)
 
 
+@simulated()
+async def test_a_place_that_cannot_join_does_not_fill_with_the_tries(shop):
+    mirror = shop.world.stores[BUCKET] = SlowStore(BUCKET, shop.world.random)
+    with place_away(shop.world, BUCKET, "n2", how="unmounted"):
+        await shop.ask("put_settings", {"bundle_mirrors": BUCKET})
+        await asyncio.sleep(60)
+        assert "n2 cannot see it" in await problems(shop) and len(mirror.objects) < 10
+
+
 @simulated(bundle_mirrors=BUCKET)
 async def test_the_bundle_moves_and_keeps_its_mirror(shop):
     world = shop.world
@@ -240,6 +250,41 @@ async def test_a_move_that_is_tried_while_the_bundle_is_away_stops_no_erasure(sh
         await work_on(shop, 3, 5)
     await shop.restore(taken)
     await require_nothing_undone(shop, 3)
+
+
+@pytest.mark.parametrize(("delay_s", "others"), [(0.4, 0), (2.5, 400)])
+@simulated(bundle_mirrors=BUCKET)
+async def test_old_disks_are_told_by_a_slow_mirror_however_long_it_takes_to_read(shop, delay_s, others):
+    world = shop.world
+    await joined(shop)
+    await asyncio.sleep(5)
+    with place_away(world, shop.bundle.place):
+        backup = Backup(world)
+        for number in range(1 + others):
+            await shop.erase(f"p{number}")
+        for machine in world.machines.values():
+            machine.kill(power=True)
+    world.stores[BUCKET]._travel = lambda: asyncio.sleep(delay_s)
+    with running_on(world, backup):
+        assert not await within(100, lambda: shop.once("get_record", id="r0"), 2)
+    assert await within(100, lambda: shop.is_stored(record("later", "text")), 2)
+
+
+@patch("efface.cluster.bundling.lookout.COMPARE_S", 3.0)
+@simulated(bundle_mirrors=FOLDER)
+async def test_the_nodes_start_though_one_try_cannot_read_all_that_an_outage_of_the_snapshots_has_left(shop):
+    world = shop.world
+    await joined(shop)
+    await shop.snapshot()
+    with patch("efface.cluster.recording.writer.SEGMENT_S", 0.0), place_away(world, shop.archive.place):
+        for number in range(300):
+            await shop.erase(f"q{number}")
+        for machine in world.machines.values():
+            machine.kill(power=True)
+    shop.bundle._travel = lambda: asyncio.sleep(0.2)
+    for machine in world.machines.values():
+        machine.start()
+    assert await within(60, lambda: shop.once("get_record", id="r0"), 2)
 
 
 @simulated(bundle_mirrors=FOLDER)

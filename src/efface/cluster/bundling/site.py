@@ -4,11 +4,13 @@ import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
 from functools import cache
+from itertools import chain
 
 from efface.base.environment import Environment
-from efface.base.tasks import attempt, attempt_all
-from efface.bundle.recovery_log.reading import control_runs
-from efface.bundle.recovery_log.runs import whole_tail
+from efface.base.tasks import attempt, attempt_all, now_s
+from efface.bundle.recovery_log import reading, segments
+from efface.bundle.recovery_log.gate import GATE
+from efface.bundle.recovery_log.runs import continued, counting
 from efface.bundle.recovery_log.segments import Run
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
 from efface.bundle.succession import follow_moves
@@ -16,7 +18,7 @@ from efface.bundle.tail import Bundle, Tail
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 
-MIRROR_S = 1.0
+MIRROR_S, MIRROR_STEP_S = 3.0, 30.0  # for its first answer, and for each later one
 
 
 class Contradicted(ArchiveError):
@@ -36,6 +38,7 @@ class Site:
             0,
         )  # a place, and how far its tail was when last read or written
         self._has_compared = False  # this start has found all of the recovery log's entries in its own log
+        self._runs: dict[str, list[Run]] = {}  # by segment, until a reading of them all has ended
 
     @property
     def booted(self) -> bool:
@@ -51,11 +54,11 @@ class Site:
         self._seen = bundle.store, tail.position if tail and is_ours else 0
 
     @contextlib.asynccontextmanager
-    async def within(self, timeout_s: float, place: str = "") -> AsyncIterator[None]:
+    async def within(self, timeout_s: float, place: str = "") -> AsyncIterator[asyncio.Timeout]:
         """A mount that hangs gives no error."""
         try:
-            async with asyncio.timeout(timeout_s):
-                yield
+            async with asyncio.timeout(timeout_s) as limit:
+                yield limit
         except TimeoutError:
             raise ArchiveError(f"{place or self._env.settings.bundle_path} does not answer") from None
 
@@ -99,14 +102,19 @@ class Site:
 
     async def whole(self, bundle: Bundle) -> Tail:
         """The tail, continued by the recovery log. A mirror that is away must not keep the nodes from starting."""
+        known, found = self._state.bundle, self._runs
+        mirrors = (bundle.at(self.open_store(place)) for place in dict.fromkeys(known.mirrors.read.values()))
+        await attempt_all(self._read_mirror(mirror, found) for mirror in mirrors)
+        await _read_runs(bundle, found)
+        tail, self._runs = await bundle.require(), {}
+        return continued(tail, counting(tail, chain(*found.values()), known.generation))
 
-        async def runs_in(place: str) -> list[Run]:
-            async with self.within(MIRROR_S, place):
-                return (await control_runs([bundle.at(self.open_store(place))])).runs
-
-        known = self._state.bundle
-        found = await attempt_all(map(runs_in, dict.fromkeys(known.mirrors.read.values())))
-        return await whole_tail(bundle, [run for runs in found for run in runs or ()], known.generation)
+    async def _read_mirror(self, mirror: Bundle, found: dict[str, list[Run]]) -> None:
+        """To its end, while it answers. It takes longest after an outage of the bundle, when it alone has the most."""
+        async with self.within(MIRROR_S, mirror.store.place):
+            await mirror.store.get(GATE)
+        async with self.within(MIRROR_STEP_S, mirror.store.place) as limit:
+            await _read_runs(mirror, found, lambda: limit.reschedule(now_s() + MIRROR_STEP_S))
 
     async def _require_no_stray(self, bundle: Bundle, tail: Tail) -> None:
         """Copies of the nodes' own etcd may commit one entry that was under way, and that the cluster then dropped.
@@ -135,6 +143,16 @@ class Site:
                 if tail.position > log.tip.position:
                     raise _behind(tail, log.tip.position)
         return log.local_log.link(tail.position) == tail.link
+
+
+async def _read_runs(
+    place: Bundle, found: dict[str, list[Run]], note_answer: Callable[[], None] = lambda: None
+) -> None:
+    """It goes on where a try was cut short, since no segment is deleted until the nodes have started."""
+    names = [name for name in await segments.names_in(place.store, segments.CONTROL) if name not in found]
+    async for name, opened in reading.read(place, names):
+        found[name] = [record for record in opened.records if isinstance(record, Run)]
+        note_answer()
 
 
 def _behind(tail: Tail, position: int) -> Behind:
