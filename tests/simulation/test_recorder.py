@@ -24,6 +24,7 @@ from tests.simulation.mirror_faults import place_away, unsettled
 from tests.simulation.plain import record
 from tests.simulation.restoring import destroy
 from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
+from tests.simulation.test_facts import facts_of
 from tests.simulation.test_following import deletion
 
 BUCKET = "s3://bucket/second"
@@ -157,6 +158,15 @@ def test_segments_go_once_checkpoints_cover_them_and_an_idle_cluster_writes_none
         assert not await shop.text("hers") and not await shop.text("gone")
 
     script()
+
+
+@simulated()
+async def test_a_segment_in_a_folder_does_not_go_with_what_it_gained_after_it_was_read(shop):
+    await asyncio.sleep(35)  # so that the first checkpoint comes early in the segment's life
+    for number in range(60):
+        await shop.store(record(f"r{number}", "text"))
+        await asyncio.sleep(1)
+        assert len({fact.key for fact in facts_of(shop)}) == number + 1
 
 
 @simulated()
