@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import secrets
+import traceback
 from datetime import UTC, datetime, timedelta
 from email.utils import format_datetime
 from xml.etree import ElementTree
@@ -17,6 +18,7 @@ from yarl import URL
 from efface.bundle.stores import credentials
 from efface.bundle.stores.credentials import AGENT, FILE, WEB_IDENTITY, Keys
 from efface.bundle.stores.objects import ArchiveError
+from efface.bundle.stores.places import environment_for
 from efface.bundle.stores.s3 import BucketStore
 from efface.bundle.stores.versions import Bucket
 from tests.snapshots.servers import KEY, SECRET
@@ -169,6 +171,41 @@ async def test_a_bad_file_is_named_and_no_key_is_shown(minio, tmp_path, text, re
     with pytest.raises(ArchiveError, match=f"{FILE}: .*{reason}") as failure:
         await store_with(minio, {FILE: tmp_path / "credentials"}).get("absent")
     assert "hidden" not in str(failure.value)
+
+
+@pytest.mark.parametrize("ahead_s", [0, 9999], ids=["by the library", "by our signer"])
+@pytest.mark.parametrize("line_break", ["", "\n"])
+async def test_a_refusal_that_quotes_the_sessions_token_is_shown_without_it(ahead_s, line_break):
+    async def refuse(request):
+        reason = f"<Code>ExpiredToken</Code><Message>No</Message><Token-0>{request.headers['x-amz-security-token']}"
+        return web.Response(status=400, text=f'<?xml version="1.0"?>{line_break}<Error>{reason}</Token-0></Error>')
+
+    async with RawTestServer(refuse, host="127.0.0.1") as server:
+        keys = {credentials.KEY: KEY, credentials.SECRET: SECRET, credentials.TOKEN: (token := secrets.token_hex())}
+        store = store_with({"AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.port}"}, keys)
+        store._bucket.ahead_s = ahead_s
+        with pytest.raises(ArchiveError, match="ExpiredToken") as failure:
+            await store.get("absent")
+    assert token not in "".join(traceback.format_exception(failure.value))
+
+
+async def test_a_buckets_own_file_wins_over_the_general_keys(minio, tmp_path):
+    write_profile(path := tmp_path / "credentials", Keys(KEY, SECRET))
+    variables = {credentials.KEY: "of-another", credentials.SECRET: "bucket", f"{FILE}__EFFACE": str(path)}
+    await use(store_with(minio, environment_for("s3://efface/x", variables)))
+
+
+async def test_no_call_fails_while_the_file_is_renewed_under_load(minio, tmp_path, clock):
+    write_profile(path := tmp_path / "credentials", Keys(KEY, SECRET))
+    store = store_with(minio, {FILE: path})
+    await use(store)
+    for _ in range(3):
+        calls, session = asyncio.gather(*(use(store) for _ in range(16))), await session_of(minio)
+        path.unlink()
+        assert await store._bucket.credentials.after_refusal() != session
+        write_profile(path, session)
+        assert await store._bucket.credentials.after_refusal() == session
+        await calls
 
 
 @pytest.mark.parametrize(

@@ -34,6 +34,7 @@ FILE, WEB_IDENTITY, AGENT = (
     "AWS_WEB_IDENTITY_TOKEN_FILE",
     "AWS_CONTAINER_CREDENTIALS_FULL_URI",
 )
+SOURCES = KEY, FILE, WEB_IDENTITY, AGENT  # the first that is set wins
 
 
 @dataclass(frozen=True, repr=False)
@@ -122,7 +123,7 @@ def credentials_in(environment: Mapping[str, str]) -> Credentials:
 
 
 def _source(environment: Mapping[str, str]) -> str:
-    return next((name for name in (KEY, FILE, WEB_IDENTITY, AGENT) if environment.get(name)), KEY)
+    return next((name for name in SOURCES if environment.get(name)), KEY)
 
 
 def _is_relevant(name: str) -> bool:

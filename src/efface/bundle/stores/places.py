@@ -21,10 +21,14 @@ def environment_for(place: str, environment: Mapping[str, str]) -> dict[str, str
     """`AWS_ENDPOINT_URL__MY_BUCKET` holds for `my-bucket` alone, so that a mirror can lie with another provider.
 
     A bucket with an endpoint of its own is given none of the general settings, so no key goes to the wrong server.
+    A source of credentials of its own wins over every general one.
     """
+    from efface.bundle.stores.credentials import SOURCES
+
     suffix = "__" + re.sub(r"[.-]", "_", place.removeprefix("s3://").partition("/")[0]).upper()
     own = {name.removesuffix(suffix): value for name, value in environment.items() if name.endswith(suffix)}
     is_apart = "AWS_ENDPOINT_URL" in own
     if is_apart and (shared := sorted({"AWS_ENDPOINT_URL_S3", "AWS_SESSION_TOKEN"} & environment.keys())):
         raise ArchiveError(f"the S3 library would use {shared[0]} for {place} too. End its name with its bucket's")
-    return {name: value for name, value in environment.items() if not (is_apart and name.startswith("AWS_"))} | own
+    hidden = ("AWS_",) if is_apart else SOURCES if any(map(own.get, SOURCES)) else ()
+    return {name: value for name, value in environment.items() if not name.startswith(hidden)} | own

@@ -313,7 +313,10 @@ class BucketStore:
             yield
         except (BaseError, OSError, ValueError, ParseError) as error:
             kind = Full if _FULL.search(str(error)) else ArchiveError
-            raise kind(f"cannot use {self.place}: {str(error).splitlines()[0]}") from error
+            # After its message a refusal may quote the session's token, so the cause stays out of tracebacks too.
+            text, is_refusal, _ = str(error).partition("</Message>")
+            reason = " ".join(text.split()) if is_refusal else text.partition("\n")[0]
+            raise kind(f"cannot use {self.place}: {reason}") from None
 
 
 def _is_tombstone(name: str, size: int) -> bool:
