@@ -938,5 +938,6 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [The tests of membership waited for one answer and checked the next](settled_test_asked_twice.md)
 - [A summary stayed set aside in a simulated schedule](summary_set_aside_after_restore.md)
 - [Three tests raced with etcd, and failed now and then](tests_raced_with_etcd.md)
+- [Four gaps in tokens' expiry and in a bucket's credentials](tokens_and_credentials_outran_their_terms.md)
 - [Two tests each failed once under heavy load](two_tests_failed_once.md)
 - [The writes' benchmark stopped at a record that got `unavailable`](writes_benchmark_stops_at_back_pressure.md)

@@ -4,12 +4,15 @@ import asyncio
 
 import pytest
 
+from efface.api import outside
 from efface.api import schemas as s
 from efface.api.routes import ROUTES
 from efface.base.errors import Refused
+from efface.base.versions import release
 from efface.cluster.control import commands as c
 from efface.proof.documents import rfc3339
 from tests.simulation.faults import Faults
+from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import TENANT, scenario
 from tests.simulation.test_tokens import ask_as, refusal
 
@@ -92,8 +95,47 @@ async def test_an_admin_that_expires_leaves_no_token_behind_and_locks_nobody_out
     admin = await issue(clients, roles=["read", "admin"], expires_at=(expiry := in_s(clients, 600)))
     made = await ask_as(clients, admin, "create_token", request=s.NewToken("admin"))
     assert (await ask_as(clients, made, "whoami")).expires_at == expiry
+    await ask_as(clients, admin, "put_custodian", request=outside.Coverage(None), id="warehouse")
+    assert [one.expires_at for one in (await clients.read("list_tokens")).tokens if one.custodian] == [expiry]
+    await ask_as(clients, admin, "retire_custodian", request=outside.Abandon(True), id="warehouse")
     for seconds, code in (700, "forbidden"), (-60, "invalid_request"):
         asked = s.NewToken("read", expires_at=in_s(clients, seconds))
         assert await refusal(ask_as(clients, admin, "create_token", request=asked)) == code
     first = await clients.read("whoami")
     assert await refusal(ask_as(clients, admin, "revoke_token", id=first.id)) == "last_admin"
+
+
+@scenario()
+async def test_a_restore_keeps_a_tokens_terms(clients):
+    snapshot = await take_snapshot(clients)
+    brief = await issue(clients, role="read", expires_at=in_s(clients, 5))
+    token = await issue(clients, roles=["read", "write"], tenant=TENANT, name="Lin", expires_at=in_s(clients, 9000))
+    before = await ask_as(clients, token, "whoami")
+    await asyncio.sleep(6)
+    destroy(clients.world)
+    await restore_and_wait(clients, snapshot)
+    assert await ask_as(clients, token, "whoami", node="n4") == before
+    assert await refusal(ask_as(clients, brief, "whoami", node="n4")) == "unauthorized"
+
+
+@scenario()
+async def test_a_node_whose_clock_is_past_the_expiry_refuses_every_route(clients):
+    token = await issue(clients, role="admin", expires_at=in_s(clients, 600))
+    await ask_as(clients, token, "whoami", node="n2")
+    clients.world.machines["n2"].skew_ms += 86_400_000
+    for route in (route for route in ROUTES if route.roles is not None):
+        asking = ask_as(clients, token, route.name, TENANT, id="x", node="n2")
+        assert await refusal(asking) == "unauthorized", route.name
+    await ask_as(clients, token, "whoami", node="n1")
+
+
+@scenario()
+async def test_a_node_that_takes_back_its_stop_keeps_its_version_and_release(clients):
+    process, service = clients.world.machines["n2"].services[0]
+    restarts, env = [], service.env
+    service.follower.on_command.append(lambda _, command: isinstance(command, c.Restarted) and restarts.append(command))
+    await asyncio.wait([clients.world.loop.start(process, service.follower.propose(c.Stopping("n2", env.boot)))])
+    await asyncio.sleep(20)
+    node = service.state.nodes["n2"]
+    assert [one.boot for one in restarts] == [env.boot]
+    assert (node.stopping, node.speaks, node.release) == (False, env.speaks.newest, release())

@@ -104,6 +104,8 @@ def rotate(
         raise Stop(Exit.BAD_INPUT, "that is a custodian's token; revoke it, and run `efface custodian add` again")
     if expires_at and old.id == own.id and not old.expires_at:
         raise Stop(Exit.BAD_INPUT, "the token in use here never expires; make one that does with `efface token create`")
+    if own.expires_at and not (expires_at or old.expires_at):
+        raise Stop(Exit.BAD_INPUT, f"the new token would expire by {own.expires_at}, as yours does; give --expires-at")
     if not yes and not keep_old:
         confirm(f"Whatever uses the token {old.id} stops working until it gets the new one. Rotate?")
     issued = _issue(client, cast(list[Role], old.roles), old.tenant, old.name, expires_at or old.expires_at)

@@ -10,7 +10,6 @@ from msgspec import UNSET
 
 from efface.api import limits, node_proof, recovery
 from efface.api import schemas as s
-from efface.api.periods import milliseconds
 from efface.base.config import recovery_key
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
@@ -93,7 +92,7 @@ class Access(Front):
 
     def _expiry(self, grant: s.Grant, request: s.NewToken) -> int | None:
         """No token outlasts the one that made it, or an admin's expiry would mean nothing."""
-        asked_ms, latest_ms = request.expires_ms, milliseconds("expires_at", grant.expires_at)
+        asked_ms, latest_ms = request.expires_ms, grant.expires_ms
         if asked_ms is None:
             return latest_ms
         if asked_ms <= (now_ms := self.env.wall_ms()):

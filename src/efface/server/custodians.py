@@ -55,7 +55,7 @@ class Custodians(Front):
             tenants |= {self.tenant_key(tenant): self.sealer.seal_name(tenant) for tenant in some}
         token = f"efface-{secrets.token_urlsafe(32)}"
         token_id, token_hash = f"tok-{secrets.token_hex(6)}", hashlib.sha256(token.encode()).digest()
-        issued = c.AddToken(token_id, token_hash, "custodian", None, grant.id, name)
+        issued = c.AddToken(token_id, token_hash, "custodian", None, grant.id, name, expires_ms=grant.expires_ms)
         await self._set(grant, name, tenants, request, issued)
         return o.IssuedCustodian(name, token)
 
