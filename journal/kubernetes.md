@@ -23,4 +23,10 @@ them with podman, each in a new network namespace, with a hosts file for DNS. Tw
 - podman lowers its own limit on processes to `pid_max`. So `default_ulimits` at the machine's hard limit failed, and 8,192 works.
 - Unmounting an overlay syncs the whole disk. Beside other tests, stopping one pod took about 100 s. The layers are now mounted `volatile`.
 
-**Not solved.** A restore leaves the whole control log in each node's folder, and a Secret holds 1 MiB. The seed should come from the bundle instead.
+**A restore's log.** A restore leaves the whole control log in each node's folder, and a Secret holds 1 MiB. Only the last way was built.
+
+| Way | Why not |
+| --- | --- |
+| Split it over many Secrets | It grows with every erasure, and would all lie in Kubernetes' own etcd. |
+| Leave it in the bundle | It would need no step by the operator. But the bundle would get a new kind of object, which someone must delete once all founders have it. |
+| The Secret has its digest, and the operator copies it to the volume | Chosen. A node starts nothing until its copy matches, since a log that is cut off between two pages looks whole. |

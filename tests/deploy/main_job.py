@@ -25,6 +25,12 @@ def finds(node: Client, turn: int, person: int) -> bool:
     return any(hit.record == f"t{turn}p{person}" for hit in found.hits)
 
 
+def check(nodes: list[Client], turns: int) -> None:
+    for turn in range(turns):
+        for person in range(PEOPLE):
+            assert finds(nodes[person % len(nodes)], turn, person) == (person >= ERASED), (turn, person)
+
+
 def main(turn: int) -> None:
     blocked, done = set[int](), threading.Event()
 
@@ -48,9 +54,7 @@ def main(turn: int) -> None:
             erasing.wait(120)
         done.set()
         list(searching)
-        for earlier in range(turn + 1):
-            for person in range(PEOPLE):
-                assert finds(nodes[person % len(nodes)], earlier, person) == (person >= ERASED), (earlier, person)
+        check(nodes, turn + 1)
         Path("certificate.json").write_text(json.dumps(client.certificate(erasings[-1].ids[0])))
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 from tests.deploy.control_plane import NAMESPACE, ControlPlane
 from tests.deploy.podman import IMAGE, Podman, run
 
+SHARED_CLAIM = "places"
 PROBE = """
 import ssl, sys, urllib.request
 urllib.request.urlopen(sys.argv[1], timeout=5, context=ssl._create_unverified_context())
@@ -83,6 +84,8 @@ class Pods:
                 (draft := source / ".draft").write_bytes(base64.b64decode(content))
                 draft.chmod(secret["defaultMode"])
                 draft.replace(source / key)
+            for key in set(os.listdir(source)) - stored[secret["secretName"]]["data"].keys() if secret else ():
+                (source / key).unlink()
             options.append(f"--volume={source}:{mount['mountPath']}:{'ro' if secret else 'rw'}")
         return options
 
@@ -127,7 +130,16 @@ class Pods:
             (self._folder / "no-hosts").write_text("127.0.0.1 localhost\n")
             network += ["--no-hosts", f"--volume={self._folder}/no-hosts:/etc/hosts:ro", "--http-proxy=false"]
         place = [f"--volume={folder}:{folder}", f"--workdir={folder}", "--user=0", "--entrypoint="]
+        if (shared := self._folder / SHARED_CLAIM).exists():
+            place.append(f"--volume={shared}:/srv/efface")
         return self._podman("run", "--rm", *network, *place, IMAGE, *command)
+
+    def copy(self, source: Path, target: str) -> None:
+        """As `kubectl cp` does, by tar and as the pod's user."""
+        name, path = target.split(":")
+        archive = subprocess.run(["tar", "-cf-", "-C", source.parent, source.name], capture_output=True, check=True)
+        command = [*self._podman.command, "exec", "-i", name, "tar", "-xmf-", "-C", os.path.dirname(path)]
+        subprocess.run(command, input=archive.stdout, env=self._podman.environment, check=True)
 
     def _log(self, name: str) -> str:
         command = [*self._podman.command, "logs", "--tail=60", name]

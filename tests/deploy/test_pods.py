@@ -14,7 +14,7 @@ import pytest
 
 from tests.deploy.control_plane import NAMESPACE, PROGRAMS, ControlPlane, control_plane, eventually
 from tests.deploy.podman import IMAGE, ROOT, Podman
-from tests.deploy.pods import Pods
+from tests.deploy.pods import SHARED_CLAIM, Pods
 from tests.skips import may_not
 
 MISSING = [name for name in (*PROGRAMS, "podman", "runc", "debootstrap", "ip") if not shutil.which(name)]
@@ -27,6 +27,10 @@ INIT = (
     f"init cluster --kubernetes {NAMESPACE} --zone a --zone b --zone c --shards 3 --set stores=1"
     " --set snapshot_dir=/srv/efface/snapshots --set bundle_path=/srv/efface/bundle --set purge_interval_s=1"
 )
+RESTORE = (
+    f"restore cluster --kubernetes {NAMESPACE} --set stores=1 --key lost/recovery.key"
+    " --snapshots /srv/efface/snapshots --bundle /srv/efface/bundle"
+)
 
 
 class Operator:
@@ -35,7 +39,7 @@ class Operator:
         folder.mkdir()
         shutil.copy(Path(__file__).with_name("main_job.py"), folder)
         (folder / "deploy").symlink_to(ROOT / "deploy")
-        (folder / "MINE.yaml").write_text(json.dumps({"image": IMAGE, "sharedClaim": "places"}))
+        (folder / "MINE.yaml").write_text(json.dumps({"image": IMAGE, "sharedClaim": SHARED_CLAIM}))
 
     def efface(self, arguments: str, beside: str = "") -> str:
         return self.pods.client(self.folder, "efface", *shlex.split(arguments), beside=beside)
@@ -44,9 +48,12 @@ class Operator:
         """Types the commands that efface has printed, and waits until just these nodes are ready."""
         commands = [line for line in printed.splitlines() if line.startswith(("  kubectl ", "  helm "))]
         assert commands, printed
-        for command in commands:
+        copies = [line for line in commands if line.startswith("  kubectl cp ")]
+        for command in commands[: len(commands) - len(copies)]:
             self.plane("env", f"--chdir={self.folder}", *shlex.split(command))
         self.await_pods(nodes)
+        for *_, source, target in map(shlex.split, copies):
+            self.pods.copy(self.folder / source, target)
 
     def await_pods(self, nodes: list[int]) -> None:
         names = {f"efface-n{node}-0" for node in nodes}
@@ -66,6 +73,10 @@ class Operator:
         self.efface("verify certificate.json --key cluster/cluster.pub")
         self._turns += 1
 
+    def check_all_turns(self) -> None:
+        code = f"import main_job as job; job.check([job.Client(job.CONFIG)], {self._turns})"
+        self.pods.client(self.folder, "python", "-c", code)
+
 
 @pytest.fixture
 def operator(tmp_path):
@@ -78,7 +89,7 @@ def operator(tmp_path):
         yield Operator(tmp_path / "operator", plane, stack.enter_context(closing(Pods(tmp_path, podman, plane))))
 
 
-def test_the_charts_pods_erase_and_outlast_a_new_address_and_a_replacement(operator):
+def test_the_charts_pods_erase_and_outlast_a_new_address_a_replacement_and_a_restore(operator):
     plane, pods = operator.plane, operator.pods
     operator.obey(operator.efface(INIT), [1, 2, 3])
     operator.await_ready(1, 2, 3)
@@ -124,3 +135,21 @@ def test_the_charts_pods_erase_and_outlast_a_new_address_and_a_replacement(opera
     assert [(node["name"], node["state"]) for node in operator.status()["nodes"]] == [
         (name, "active") for name in ("n1", "n3", "n4")
     ]
+    restore(operator, [5, 6, 7])
+
+
+def restore(operator: Operator, nodes: list[int]) -> None:
+    operator.efface("snapshot create -c cluster")
+    operator.plane("helm", "uninstall", "efface", "-n", NAMESPACE)
+    operator.await_pods([])
+    (operator.folder / "cluster").rename(operator.folder / "lost")
+    operator.obey(operator.efface(RESTORE), nodes)
+    operator.await_ready(*nodes)
+    for path in operator.folder.glob("cluster/n*/restore.*"):
+        path.unlink()
+    operator.obey(operator.efface("cluster write-manifests cluster"), nodes)
+    assert not any(key.startswith("restore") for key in operator.plane.get("secrets")[f"efface-n{nodes[0]}"]["data"])
+    operator.plane("kubectl", "delete", "-n", NAMESPACE, f"pod/efface-n{nodes[0]}-0")
+    operator.await_pods(nodes)
+    operator.await_ready(*nodes)
+    operator.check_all_turns()

@@ -155,5 +155,5 @@ def test_the_log_that_a_restore_leaves(config, data):
         seed.write_page(whole, [entry])
     (config.folder / seed.LOG_FILE).write_bytes(data.draw(damaged(whole.getvalue())))
     with in_memory_of(), contextlib.suppress(ValueError):
-        seed.plant_log(config.folder, archive)
+        seed.plant_log(config, archive)
     assert archive.read(0) in (ENTRIES, ENTRIES[:1], [])

@@ -1,13 +1,14 @@
 """Commands that make a cluster's folder and run its nodes."""
 
 import asyncio
-import itertools
 import os
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import click
 
-from efface.base.config import kubernetes, layout, pki
+from efface.base.config import kubernetes, layout, pki, restore_log
 from efface.base.config.exposure import unencrypted
 from efface.base.config.places import unshared_places
 from efface.base.config.settings import NODE_FILE, ConfigError, NodeConfig, load, parse_settings
@@ -30,12 +31,31 @@ _settings = click.option(
 )
 
 
+def founder_options(command: Callable[..., None]) -> Callable[..., None]:
+    options = (
+        click.option("--node", "addresses", metavar="HOST:PORT[@ZONE]", multiple=True, help="Once for each new node."),
+        click.option("--kubernetes", "namespace", metavar="NAMESPACE", help="Instead of --node: run there, by Helm."),
+        click.option("--nodes", type=click.IntRange(3, 999), help=f"How many pods.  [default: {DEFAULT_NODES}]"),
+        click.option("--zone", "zones", multiple=True, help="A zone to spread the pods over. Repeatable."),
+    )
+    for option in reversed(options):
+        command = option(command)
+    return command
+
+
+def founder_addresses(
+    addresses: tuple[str, ...], namespace: str | None, nodes: int | None, zones: tuple[str, ...]
+) -> tuple[str, ...]:
+    if bool(addresses) == (namespace is not None):
+        raise click.UsageError("give either --node, once for each node, or --kubernetes")
+    if addresses and (nodes or zones):
+        raise click.UsageError("--nodes and --zone go with --kubernetes")
+    return addresses if namespace is None else kubernetes.founders(namespace, nodes or DEFAULT_NODES, zones)
+
+
 @click.command()
 @folder_argument
-@click.option("--node", "addresses", metavar="HOST:PORT[@ZONE]", multiple=True, help="Once for each node.")
-@click.option("--kubernetes", "namespace", metavar="NAMESPACE", help="Instead of --node: run there, by deploy/helm.")
-@click.option("--nodes", type=click.IntRange(3, 999), help=f"With --kubernetes: how many.  [default: {DEFAULT_NODES}]")
-@click.option("--zone", "zones", multiple=True, help="With --kubernetes: a zone to spread them over. Repeatable.")
+@founder_options
 @_shards
 @_settings
 def init(
@@ -48,15 +68,9 @@ def init(
     pairs: tuple[str, ...],
 ) -> None:
     """Write a new cluster's settings and credentials to DIR. Starts nothing."""
-    if bool(addresses) == (namespace is not None):
-        raise click.UsageError("give either --node, once for each node, or --kubernetes")
-    if addresses and (nodes or zones):
-        raise click.UsageError("--nodes and --zone go with --kubernetes")
     with reading_input():
-        settings = split_settings(pairs)
+        addresses, settings = founder_addresses(addresses, namespace, nodes, zones), split_settings(pairs)
         if namespace is not None:
-            numbered = zip(range(1, 1 + (nodes or DEFAULT_NODES)), itertools.cycle(zones or [""]))
-            addresses = tuple(kubernetes.address(namespace, f"n{number}", zone) for number, zone in numbered)
             settings = kubernetes.settings_for_pods(settings)
         configs = layout.init_cluster(folder, addresses, shards, settings)
     for text in unencrypted(configs[0].settings, configs[0].founders):
@@ -84,6 +98,9 @@ def hand_over_manifests(folder: Path) -> bool:
     click.echo(
         f"  helm upgrade --install efface deploy/helm -n {namespace} -f {place / kubernetes.VALUES_FILE} -f MINE.yaml"
     )
+    if copies := kubernetes.log_copies(folder):
+        click.echo("A restored node waits for its log. Once the pods run, copy it to each that lacks it:")
+        click.echo("\n".join(f"  {command}" for command in copies))
     return True
 
 
@@ -130,6 +147,7 @@ def node(folder: Path, data: Path | None, parent: int | None) -> None:
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1", MKL_NUM_THREADS="1")
     with reading_input():
         config = load(folder, data)
+    restore_log.await_copy(config, partial(click.echo, err=True))
     from efface.node import processes, supervisor
 
     supervisor.run_node(config, processes.run, parent=parent)

@@ -8,12 +8,12 @@ from pathlib import Path
 import click
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from efface.base.config import abandonments, recovery_key, trust
+from efface.base.config import abandonments, kubernetes, recovery_key, trust
 from efface.base.config.layout import CLIENT_FILE
 from efface.base.config.settings import ConfigError
 from efface.base.sealing import Sealer
 from efface.cli import abandoned_bundles
-from efface.cli.cluster import split_settings
+from efface.cli.cluster import founder_addresses, founder_options, hand_over_manifests, split_settings
 from efface.cli.data_folders import read_folders, surviving_log
 from efface.cli.exits import Exit, Stop, reading_input
 from efface.cli.output import counted, say
@@ -30,7 +30,7 @@ from efface.snapshots.restore.restoration import Source, Survey
 
 @click.command()
 @click.argument("folder", metavar="DIR", required=False, type=click.Path(file_okay=False, path_type=Path))
-@click.option("--node", "addresses", metavar="HOST:PORT[@ZONE]", multiple=True, help="Once for each new node.")
+@founder_options
 @click.option("--snapshots", metavar="PLACE", required=True, help="The lost cluster's snapshot_dir, or a copy of it.")
 @click.option("--bundle", metavar="PLACE", required=True, help="Its bundle_path, as the cluster left it.")
 @click.option("--mirror", "mirrors", metavar="PLACE", multiple=True, help="Once for each of its bundle_mirrors.")
@@ -81,6 +81,9 @@ from efface.snapshots.restore.restoration import Source, Survey
 def restore(
     folder: Path | None,
     addresses: tuple[str, ...],
+    namespace: str | None,
+    nodes: int | None,
+    zones: tuple[str, ...],
     snapshots: str,
     bundle: str,
     mirrors: tuple[str, ...],
@@ -110,16 +113,21 @@ def restore(
     source = Source(snapshots, bundle, _recovery_key(key), snapshot, surviving, inputs, abandoned, is_trusted, mirrors)
     if only_check:
         return asyncio.run(_check(source))
-    if folder is None or not addresses:
-        raise click.UsageError("give DIR, and --node for each new node")
+    if folder is None or not (addresses or namespace):
+        raise click.UsageError("give DIR, and --node for each new node or --kubernetes")
+    addresses, settings = founder_addresses(addresses, namespace, nodes, zones), split_settings(pairs)
+    if namespace:
+        kept = {"snapshot_dir": snapshots, "bundle_path": bundle, "bundle_mirrors": ",".join(mirrors)}
+        settings = kubernetes.settings_for_pods(settings, None if drill else kept)
     mode: restoring.Mode = "drill" if drill else "take over" if take_over else "lost"
-    done = asyncio.run(restoring.restore(folder, addresses, split_settings(pairs), source, mode))
+    done = asyncio.run(restoring.restore(folder, addresses, settings, source, mode))
     if done.abandonment:
         abandoned_bundles.note(key.parent, done.abandonment)
-    for config in done.nodes:
-        say(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")
+    if not (is_for_pods := hand_over_manifests(folder)):
+        for config in done.nodes:
+            say(f"{config.me.url(config.settings.tls)}  start with: efface node {folder / config.me.name}")
     say(f"Clients connect with {folder / CLIENT_FILE}. No data is served until the snapshot is loaded.")
-    if os.geteuid() == 0:
+    if os.geteuid() == 0 and not is_for_pods:
         say(f"{folder} belongs to root. Give each node's folder to the user who runs the node.")
     _describe(done.survey, done.findings)
     if drill:

@@ -3,23 +3,26 @@
 A node's host name tells its StatefulSet and its namespace, so the folder keeps no other record of them.
 """
 
+import itertools
 import math
+import os
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 
-from efface.base.config import layout
+from efface.base.config import layout, restore_log
 from efface.base.config.files import write_file
-from efface.base.config.settings import PLACE_KEYS, ConfigError, Member, NodeConfig, parse_settings
+from efface.base.config.settings import PLACE_KEYS, ConfigError, Member, NodeConfig, Settings, parse_settings
 
 FOLDER = "kubernetes"
 SECRETS_FILE = "secrets.json"
 VALUES_FILE = "values.json"
 PORT = 7700
 SHARED = Path("/srv/efface")  # where the chart mounts `sharedClaim`
+VOLUME = Path("/var/lib/efface")  # where it mounts a node's own claim
 SECRET_BYTES = 1 << 20  # the most that Kubernetes takes
 
 _LABEL = r"[a-z0-9](?:[a-z0-9-]{0,61}[a-z0-9])?"
@@ -31,8 +34,12 @@ class Workload(NamedTuple):
     namespace: str
 
     @property
+    def pod(self) -> str:
+        return f"{self.name}-0"
+
+    @property
     def claim(self) -> str:
-        return f"data-{self.name}-0"
+        return f"data-{self.pod}"
 
 
 def workload_of(member: Member) -> Workload | None:
@@ -45,19 +52,34 @@ def address(namespace: str, node: str, zone: str = "") -> str:
     return f"efface-{node}-0.efface.{namespace}.svc:{PORT}" + (zone and f"@{zone}")
 
 
-def settings_for_pods(given: Mapping[str, str]) -> dict[str, Any]:
-    """The machine that runs `init` says nothing of the pods, so whatever would follow from it must be given."""
-    if missing := [key for key in ("stores", *PLACE_KEYS) if key not in given]:
+def founders(namespace: str, count: int, zones: Sequence[str]) -> tuple[str, ...]:
+    """Their addresses. They take the zones in turn."""
+    in_turn = itertools.islice(itertools.cycle(zones or [""]), count)
+    return tuple(address(namespace, layout.OWN_NAME, zone) for zone in in_turn)
+
+
+def settings_for_pods(given: Mapping[str, str], places: Mapping[str, str] | None = None) -> dict[str, Any]:
+    """The machine that runs `init` says nothing of the pods, so whatever would follow from it must be given.
+
+    A restore keeps the `places` that it reads.
+    """
+    known = {**given, **(places or {})}
+    if missing := [key for key in ("stores", *PLACE_KEYS) if key not in known]:
         raise ConfigError(
             f"--kubernetes needs --set for {', '.join(missing)}. Let stores be four fifths of a pod's cores, up to 8;"
             f" it cannot change later. A place is s3://BUCKET/PREFIX, or a folder under {SHARED}"
         )
-    settings = parse_settings(given)
-    for key, path in settings.paths().items():
-        if key in PLACE_KEYS and SHARED not in path.parents:
+    settings = parse_settings(known)
+    for key, path in _folders(settings):
+        if SHARED not in Path(os.path.normpath(path)).parents:
             raise ConfigError(f"pods share only {SHARED}, so {key} must lie under it, or be s3://BUCKET/PREFIX")
     # A pod's name may still lead to its last address when it starts.
     return {"listen": "0.0.0.0", "workers": math.ceil(settings.stores * 5 / 12), **given}
+
+
+def _folders(settings: Settings) -> list[tuple[str, Path]]:
+    mirrors = [("bundle_mirrors", Path(place)) for place in settings.mirrors if "://" not in place]
+    return [(key, path) for key, path in settings.paths().items() if key in PLACE_KEYS] + mirrors
 
 
 def write_manifests(root: Path) -> str | None:
@@ -71,7 +93,7 @@ def write_manifests(root: Path) -> str | None:
     values = {
         "namespace": pods[0][1].namespace,
         "tls": settings.tls,
-        "needsSharedClaim": any(key in PLACE_KEYS for key in settings.paths()),
+        "needsSharedClaim": bool(_folders(settings)),
         "nodes": [{"name": workload.name, "zone": config.me.zone, "port": config.me.port} for config, workload in pods],
     }
     (root / FOLDER).mkdir(exist_ok=True)
@@ -83,11 +105,28 @@ def write_manifests(root: Path) -> str | None:
 
 def _secret(config: NodeConfig, workload: Workload) -> dict[str, Any]:
     paths = sorted(path for path in config.folder.iterdir() if path.is_file() and not path.name.startswith("."))
-    if sum(path.stat().st_size for path in paths) > SECRET_BYTES:
+    data = dict(map(_entry, paths))
+    if sum(map(len, data.values())) > SECRET_BYTES:
         raise ConfigError(f"the files in {config.folder} are over the {SECRET_BYTES >> 20} MiB that a Secret can hold")
     return {
         "apiVersion": "v1",
         "kind": "Secret",
         "metadata": {"name": workload.name, "namespace": workload.namespace},
-        "data": {path.name: path.read_bytes() for path in paths},
+        "data": data,
     }
+
+
+def _entry(path: Path) -> tuple[str, bytes]:
+    if path.name == restore_log.FILE:
+        return restore_log.DIGEST_FILE, restore_log.digest(path)
+    return path.name, path.read_bytes()
+
+
+def log_copies(root: Path) -> list[str]:
+    """The commands that bring a restore's log to the pods that wait for it."""
+    logs = [(workload_of(config.me), root / config.me.name / restore_log.FILE) for config in layout.load_nodes(root)]
+    return [
+        f"kubectl cp -n {workload.namespace} {path} {workload.pod}:{VOLUME / path.name}"
+        for workload, path in logs
+        if workload and path.exists()
+    ]

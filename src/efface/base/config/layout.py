@@ -34,6 +34,7 @@ from efface.base.config.voters import TWO_NODES, across_zones, voter_count
 CLIENT_FILE = "client.toml"
 REMOVED_FILE = "removed.txt"
 DEFAULT_SHARDS = 8
+OWN_NAME = "{node}"  # in an address, the name that its node gets
 _KEY_FILES = ("ca.key", "recovery.key", "audit.key", authority.KEY_FILE, trust.FILE)
 
 
@@ -81,7 +82,7 @@ def init_cluster(
     root = Path(os.path.abspath(root))
     used, first = (ancestor.node_names, ancestor.first_number) if ancestor else ([], 1)
     names = (name for number in itertools.count(first) if (name := f"n{number}") not in used)
-    members = [parse_member(name, address) for name, address in zip(names, addresses, strict=False)]
+    members = [parse_member(name, at.replace(OWN_NAME, name)) for name, at in zip(names, addresses, strict=False)]
     _check_ports(members)
     check_count(len(members))
     shards = DEFAULT_SHARDS if shards is None else shards

@@ -12,10 +12,12 @@ from typing import BinaryIO
 
 import msgspec
 
+from efface.base.config import restore_log
+from efface.base.config.settings import NodeConfig
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog
 
-LOG_FILE = "restore.log"
+LOG_FILE = restore_log.FILE
 SECRET_FILE = "restore.key"
 
 _FORMAT = b"efface-seed-1\n"
@@ -31,17 +33,17 @@ def write_page(file: BinaryIO, entries: list[bytes]) -> None:
     file.write(_PAGE_HEAD.pack(len(page), zlib.crc32(page)) + page)
 
 
-def plant_log(folder: Path, local_log: LocalLog) -> None:
+def plant_log(config: NodeConfig, local_log: LocalLog) -> None:
     """Gives a node's own copy of the log whatever it lacks of the seed, before anything reads it."""
-    for page in _read_log(folder):
+    for page in _read_log(config):
         if page and c.decode(page[-1]).position > (held := local_log.tip().position):
             local_log.append([(entry, raw) for raw in page if (entry := c.decode(raw)).position > held])
 
 
-def _read_log(folder: Path) -> Iterator[list[bytes]]:
+def _read_log(config: NodeConfig) -> Iterator[list[bytes]]:
     """Pages of entries. None for a cluster that was never restored."""
-    if os.path.exists(folder / LOG_FILE):
-        with open(folder / LOG_FILE, "rb") as file:
+    if path := restore_log.find(config):
+        with open(path, "rb") as file:
             yield from read_pages(file)
 
 
