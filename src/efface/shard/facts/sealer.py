@@ -15,6 +15,7 @@ SUBJECTS_KEPT = 1 << 14
 class _Sealed:
     """To one key. Beyond so many subjects, and with items, any erasure in these tenants may concern it."""
 
+    envelope: Envelope  # which opens them too, and so must go with the key
     tenants: set[bytes] = field(default_factory=set)
     subjects: set[bytes] | None = field(default_factory=set)
 
@@ -22,7 +23,6 @@ class _Sealed:
 class Sealer:
     def __init__(self, replica: Replica, binding: Binding) -> None:
         self._replica, self._state, self._binding, self._term = replica, replica.state, binding, replica.shard.term
-        self._envelope: Envelope | None = None
         self._sealed: dict[bytes, _Sealed] = {}
 
     @property
@@ -46,15 +46,14 @@ class Sealer:
         return self.has_key
 
     def seal(self, number: int, changes: Changes) -> bytes:
-        if not self._envelope or self._envelope.recipient != self.key:
-            self._envelope = Envelope(self.key)
-        sealed = self._sealed.setdefault(self.key, _Sealed())
+        if not (sealed := self._sealed.get(self.key)):
+            sealed = self._sealed[self.key] = _Sealed(Envelope(self.key))
         sealed.tenants.update(changes.facts, changes.rows)
         if changes.rows or sealed.subjects is None or len(sealed.subjects) > SUBJECTS_KEPT:
             sealed.subjects = None
         else:
             sealed.subjects.update(unpack(b"".join([f.subjects or b"" for its in changes.facts.values() for f in its])))
-        return seal_entry((self._replica.number, self._term, number), changes, self._envelope, self._binding.key)
+        return seal_entry((self._replica.number, self._term, number), changes, sealed.envelope, self._binding.key)
 
     def note_checkpoint(self) -> None:
         """Until then, the facts under a key that the binder has lost were still to go there."""
