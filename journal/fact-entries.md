@@ -31,7 +31,7 @@ Requests to the bundle before the reply to a lone write, counted in `tests/simul
 
 | | Before | Now |
 | --- | --- | --- |
-| Three nodes | 2 writes and 2 reads, in a row | 1 write and 1 read, shared with all shards, and beside the confirmation |
+| Three nodes | 2 writes and 2 reads, in a row | 1 write and 1 read, shared with all shards, and beside the confirmation. With no mirror, a copy is written at the same time |
 | Seven nodes | 4 writes and 4 reads, in six steps | The same 1 and 1 |
 
 It costs a signature for each entry, and one entry of the control log for a purge that drops a key. From seven nodes up, each item is read back and written twice: for its entry, and for its carbon.
@@ -44,6 +44,6 @@ It costs a signature for each entry, and one entry of the control log for a purg
 
 ## What is left
 
-- Nothing names a shard's last entry. If it is deleted from every place and the nodes are lost before the next checkpoint, a restore does not notice. Only a second write before the reply would show that.
+- Nothing names a shard's last entry. If it is deleted from every place, or from [both folders of a bundle with no mirror](bugs/last_entry_in_one_object.md), and the nodes are lost before the next checkpoint, a restore does not notice. Only a second write before the reply would show that.
 - A new primary that cannot read a mirror which it needs saves all its facts again, and a restore needs the operator's word until then. Seqnos in the binder for every tenant would narrow that to a minute's.
 - From seven nodes up, a primary that has just restarted does not know what was shown, and waits for the home.

@@ -88,7 +88,7 @@ requests a second to two buckets, whatever they hold.
 ## What stands in the way
 
 - Seven nodes missed the aims of 70 ms and 130 ms on those four crowded cores. They have not been timed on idle ones.
-- Only a later entry or a checkpoint shows that a shard's last segments were deleted.
+- Only a later entry or a checkpoint shows that a shard's last segments were deleted. So with no mirror they are [written twice](bugs/last_entry_in_one_object.md).
 - That restore, with the check of its 3,000 records, took 221 s. It reads the outage's 8,000 or so segments several times, 16 at once.
 - A node with no majority reads every run of the last half minute for each question about a token.
 

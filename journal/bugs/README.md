@@ -188,6 +188,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 - [A thawed machine read a claim, and went on serving since the bundle had moved](claim_behind_a_move.md)
 - [Old disks served erased people because the mirror took a second to read](slow_mirror_hides_old_disks.md)
+- [One deleted segment let a restore undo a deletion](last_entry_in_one_object.md)
 - [The check of capitals passed when a replica was silent](capitals_check_fails_open.md)
 - [A shard that came back empty still held up its neighbours](emptied_shard_holds_neighbour.md)
 - [A shard whose three disks were emptied came back healthy](emptied_shard_is_healthy.md)
@@ -359,6 +360,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## A purge did not know of a copy
 
+- [A primary kept a key to purged entries in its memory](envelope_outlived_its_key.md)
 - [A rebuilt artifact kept an erased address in its id](artifact_id_keeps_address.md)
 - [A rebuilt artifact's `meta` served an erased person's words](artifact_meta_keeps_erased_words.md)
 - [A new snapshot reused the content of a dead artifact](damage_leaves_artifact_in_snapshot.md)

@@ -57,11 +57,11 @@ def test_an_append_takes_one_sync_and_never_makes_or_overwrites_a_file(tmp_path)
         await store.swap("log/one", b"ab", None)
         await store.swap("log/gate", b"open", None)
         with patch("os.fdatasync", wraps=os.fdatasync) as data_sync, patch("os.fsync", wraps=os.fsync) as sync:
-            assert (await store.append("log/one", b"cd", 2, "log/gate")).data == b"open"
+            assert (await store.append(["log/one"], b"cd", 2, "log/gate")).data == b"open"
         assert data_sync.call_count + sync.call_count == 1
         for name, at in ("log/one", 2), ("log/one", 5), ("log/two", 0):
             with pytest.raises(Conflict):
-                await store.append(name, b"ef", at, "log/gate")
+                await store.append([name], b"ef", at, "log/gate")
         assert (await store.get("log/one")).data == b"abcd" and len(await store.names("log")) == 2
 
     asyncio.run(main())

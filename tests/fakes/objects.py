@@ -3,6 +3,7 @@
 import hashlib
 from itertools import count
 
+from efface.base.tasks import together
 from efface.bundle.stores.objects import ArchiveError, Conflict, Full, Identity, Stored, Times, fetch
 
 _BIRTHS = count(1)
@@ -65,12 +66,13 @@ class MemoryStore:
     async def swap(self, name: str, data: bytes, tag: str | None) -> str:
         return await self.replace(name, data, tag)
 
-    async def append(self, name: str, data: bytes, at: int, then: str) -> Stored | None:
+    async def append(self, names: list[str], data: bytes, at: int, then: str) -> Stored | None:
         """It takes as long as a swap, since a folder does all this in one call of a thread."""
-        if len(old := self.objects.get(name, b"")) != at:
+        olds = {name: self.objects.get(name, b"") for name in names}
+        if any(len(old) != at for old in olds.values()):
             raise Conflict(self.place)
-        await self.swap(name, old + data, _tag(old))
-        self.bytes_written -= at
+        await together(*(self.swap(name, old + data, _tag(old)) for name, old in olds.items()))
+        self.bytes_written -= at * len(names)
         return await MemoryStore.get(self, then)
 
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:

@@ -183,7 +183,7 @@ def entries_in(world: "World") -> list[segments.Entry]:
     found = (
         segments.contents_of(Bundle.of(world.config, store), data).records
         for store, name, data in objects
-        if name.startswith("recovery-log/") and "gate" not in name
+        if segments.own([name])
     )
     return list(dict.fromkeys(each for each in chain(*found) if isinstance(each, segments.Entry)))
 

@@ -13,6 +13,7 @@ from tests.simulation.bundling import copy_of_bundle
 from tests.simulation.plain import record
 from tests.simulation.restoring import destroy
 from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
+from tests.simulation.shrinking import WITH_ANY
 from tests.simulation.test_after_give_ups import lose_and_give_up
 from tests.simulation.test_facts import binders_of, checkpoint, fill_a_sheet
 from tests.simulation.test_following import deletion
@@ -29,8 +30,15 @@ KINDS = [
     ("bundle", "counts/*/binder"),
     ("bundle", "facts/gate-*"),
     ("bundle", "tail-position"),
+    ("bundle", "recovery-copies/*-*"),
     *((place, kind) for place in ("archive", "bundle") for kind in ("anchor", "recovery-log/gate", "recovery-log/*-*")),
 ]
+
+
+@pytest.fixture(autouse=True)
+def segments_stay(monkeypatch):
+    """For as long as in the product, or none would be left to damage."""
+    monkeypatch.delitem(WITH_ANY, "COLLECT_S")
 
 
 @simulated(encrypt=False)
@@ -96,7 +104,7 @@ async def test_after_a_loss_a_restore_is_right_or_says_what_it_lacks(shop, place
     taken = await filled(shop)
     destroy(shop.world)
     name, sound = damage_one(getattr(shop, place), kind, damage)
-    records = contents_of(copy_of_bundle(shop.world), sound).records if kind == "recovery-log/*-*" else []
+    records = contents_of(copy_of_bundle(shop.world), sound).records if kind.startswith("recovery-") else []
     has_entries = any(isinstance(each, Entry) for each in records) and name in shop.bundle.objects
     if (kind == "facts/*/binder" or has_entries) and damage is not flipped:
         with pytest.raises(ConfigError, match="has lost facts"):

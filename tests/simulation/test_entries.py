@@ -12,6 +12,7 @@ from efface.base.config.settings import ConfigError
 from efface.bundle.entries import Changes, seal_entry
 from efface.bundle.envelopes import Envelope
 from efface.bundle.facts import Did, binder_of
+from efface.bundle.recovery_log import segments
 from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.recording.client import RecoveryLog
@@ -169,13 +170,26 @@ async def test_an_entry_that_comes_after_the_next_primarys_checkpoint_is_not_ack
 async def test_no_entry_can_be_read_after_its_purge_however_late_it_lands(shop, fails_over):
     await begin(shop)
     await shop.store(record("hers", CARD, who="ada"))
-    late = {name: data for name, data in shop.bundle.objects.items() if "/gate" not in name and "recovery-log" in name}
+    late = {name: data for name, data in shop.bundle.objects.items() if segments.own([name])}
     need(CARD.encode() in copied(shop) and is_named(shop, "ada"), "her entry")
     if fails_over:
         await shop.fail_over(0)
     await shop.certificate(await shop.erase("ada"))
     shop.bundle.objects.update(late)
     assert CARD.encode() not in copied(shop) and not is_named(shop, "ada")
+
+
+@simulated()
+async def test_a_key_that_comes_back_with_an_old_binder_is_dropped_again(shop):
+    await begin(shop)
+    await shop.store(record("hers", "text", who="ada"), record("his", "text", who="bob"))
+    old = sheets_of(shop) | {name: shop.bundle.objects[name] for name in segments.own(shop.bundle.objects)}
+    key = shop.world.etcd.state.bundle.entry_keys[0]
+    await shop.certificate(await shop.erase("ada"))
+    shop.bundle.objects.update(old)
+    need(is_named(shop, "ada"), "her entry")
+    assert await within(2 * TIDY_S, lambda: key not in binder_in(shop).entry_keys, 5)
+    assert is_named(shop, "bob") and not is_named(shop, "ada")
 
 
 @simulated()
@@ -227,6 +241,23 @@ async def lose_an_entry(shop) -> str:
         await shop.store(deletion("a"))
     await shop.store(record("c", "text"))
     return taken
+
+
+@pytest.mark.parametrize("harm", ["deleted", "put back"])
+@pytest.mark.parametrize("which", [0, -1, "recovery-log/", "recovery-copies/"])
+@simulated()
+async def test_no_one_object_or_folder_of_the_bundle_takes_the_last_entry_along(shop, which, harm):
+    taken = await begin(shop)
+    await shop.store(record("c", "text"))
+    old, objects = dict(shop.bundle.objects), shop.bundle.objects
+    await shop.store(deletion("a"))
+    restoring.destroy(shop.world)
+    changed = [name for name in segments.own(objects, segments.mask_of(0)) if objects[name] != old.get(name)]
+    for name in [name for name in objects if name.startswith(which)] if isinstance(which, str) else [changed[which]]:
+        del objects[name]
+        objects.update({name: old[name]} if harm == "put back" and name in old else {})
+    await restored(shop, taken)
+    assert not await shop.found("secret")
 
 
 @simulated()

@@ -124,9 +124,13 @@ def test_a_purge_leaves_no_key_to_her_entries_and_takes_none_that_is_needed(node
                 need(witness.shows(f"ada {step}", text), "her entry")
                 await upset(shop, step)
                 if rng.random() < 0.3:
-                    person, erasure = "nobody", await write(shop, name, "clean", who=f"ada {step}", revision=2, redact=True)
+                    person, erasure = (
+                        "nobody",
+                        await write(shop, name, "clean", who=f"ada {step}", revision=2, redact=True),
+                    )
                 else:
-                    erasure, _ = await shop.erase(person := f"ada {step}"), living.pop(name)
+                    erasure = await shop.erase(person := f"ada {step}")
+                    del living[name]
                 if rng.random() < 0.5:
                     await asyncio.sleep(rng.uniform(0, 2))
                     await write(shop, f"during {step}", "text")

@@ -67,6 +67,19 @@ async def test_a_bucket_gets_at_most_fifty_writes_a_second_at_any_load(shop):
     assert 30 < swap.call_count / (shop.world.loop.now_s - began_s) <= 51
 
 
+@simulated(shards=4, stores=2)
+async def test_a_bucket_with_no_mirror_gets_at_most_sixty_with_the_copies(shop):
+    await shop.snapshot()
+    shop.world.stores[BUCKET] = home = SlowStore(BUCKET, shop.world.random)
+    await archive_faults.move_to(shop.world, s.Places(bundle_path=BUCKET))
+    await open_tenants(shop)
+    with patch.object(home, "swap", wraps=home.swap) as swap:
+        began_s = shop.world.loop.now_s
+        await steady_writes(shop, 2, 300)
+    written = segments.own(call.args[0] for call in swap.call_args_list)
+    assert 40 < len(written) / (shop.world.loop.now_s - began_s) <= 61
+
+
 @simulated(bundle_mirrors=BUCKET)
 async def test_a_write_that_a_bucket_holds_up_is_sent_again_with_the_next(shop):
     async def hold_up_one(name, data, tag):

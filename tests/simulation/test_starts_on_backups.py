@@ -65,9 +65,6 @@ async def test_nodes_do_not_serve_from_a_backup_that_includes_the_bundle(shop):
 @pytest.mark.parametrize("comes_late", [False, True])
 @simulated()
 async def test_a_copy_needs_the_word_which_certificates_list_and_which_covers_no_later_copy(shop, comes_late):
-    async def warns() -> bool:
-        return "copy of the recovery bundle" in " ".join((await shop.ask("cluster")).warnings)
-
     await shop.store(record("a", "text"), record("b", "text"))
     stop_all(shop)
     put_back(shop.bundle, shop.bundle.objects)
@@ -78,7 +75,7 @@ async def test_a_copy_needs_the_word_which_certificates_list_and_which_covers_no
     assert await backups.trust(Bundle.of(shop.world.config, shop.bundle))
     trusted = dict(shop.bundle.objects)
     assert await serves(shop) and await is_doubted(shop)
-    assert await within(5, warns)
+    assert "copy of the recovery bundle" in " ".join((await shop.ask("cluster")).warnings)
     assert not await backups.trust(Bundle.of(shop.world.config, shop.bundle))
     stop_all(shop)
     put_back(shop.bundle, trusted)

@@ -51,6 +51,7 @@ def moves_to(storage_class: str) -> str:
         (rules("<Filter/>"), "a/", "deletes"),
         (rules("<Prefix>ba</Prefix>"), "backups/a/", "deletes"),
         (rules(under("a/content-1")), "a/", "deletes"),
+        *((rules(under(f"a/{its}")), "a/", "deletes") for its in ("counts/", "recovery-log/", "recovery-copies/")),
         (rules(SMALL), "a/", "deletes"),
         (rules(under(""), "<Expiration><Date>2040-01-01T00:00:00Z</Date></Expiration>"), "", "deletes"),
         (rules(under(""), moves_to("STANDARD_IA") + moves_to("DEEP_ARCHIVE")), "a/", "DEEP_ARCHIVE"),

@@ -19,11 +19,12 @@ from efface.bundle.sealing import seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
 from efface.bundle.tail import Bundle
 
+COPIES = "recovery-copies"  # of segments with shards' entries. Not under FOLDER, which may go as a whole
 SHARD_BITS = 127
 CONTROL = 1 << SHARD_BITS  # in a mask
 TWICE_BYTES = 32 << 10  # a frame up to this size is stored twice, so that damage in one spot costs nothing
 
-_NAME = re.compile(rf"{FOLDER}/([0-9a-f]{{32}})-[0-9a-f]{{16}}")
+_NAME = re.compile(rf"(?:{FOLDER}|{COPIES})/([0-9a-f]{{32}})-[0-9a-f]{{16}}")
 _MAGIC = b"efface-frame-1\n"
 _HEAD = struct.Struct(f">{len(_MAGIC)}s16sII")  # then the key's salt, the frame's number and its length
 _CHECKSUM = struct.Struct(">I")
@@ -91,6 +92,10 @@ def new_name(mask: int) -> str:
     return f"{FOLDER}/{mask:032x}-{secrets.token_hex(8)}"
 
 
+def copy_of(name: str) -> str:
+    return COPIES + name.removeprefix(FOLDER)
+
+
 def own(names: Iterable[str], mask: int = 0) -> list[str]:
     """The segments among them. With a mask, only those that may hold any of that."""
     found = filter(None, map(_NAME.fullmatch, names))
@@ -98,7 +103,8 @@ def own(names: Iterable[str], mask: int = 0) -> list[str]:
 
 
 async def names_in(store: ObjectStore, mask: int = 0) -> list[str]:
-    return own(await store.names(FOLDER), mask)
+    folders = (FOLDER,) if mask == CONTROL else (FOLDER, COPIES)
+    return own([name for folder in folders for name in await store.names(folder)], mask)
 
 
 def frame(bundle: Bundle, number: int, records: list[Record]) -> bytes:

@@ -163,22 +163,28 @@ class FolderStore:
         await self._run(lambda: self._swap(name, data, tag))
         return _tag_of(data)
 
-    async def append(self, name: str, data: bytes, at: int, then: str) -> Stored | None:
+    async def append(self, names: list[str], data: bytes, at: int, then: str) -> Stored | None:
+        """All are written before any is synced, so that they share a commit of the file system's journal."""
+
         def append() -> Stored | None:
-            try:
-                descriptor = os.open(path := self._root / name, os.O_WRONLY)
-            except FileNotFoundError:
-                raise Conflict(self.place) from None
-            with open(descriptor, "wb", buffering=0) as file:
-                if file.seek(0, os.SEEK_END) != at:
+            with contextlib.ExitStack() as stack:
+                try:
+                    paths = (self._root / name for name in names)
+                    files = {path: stack.enter_context(open(path, "r+b", buffering=0)) for path in paths}
+                except FileNotFoundError:
+                    raise Conflict(self.place) from None
+                if any(file.seek(0, os.SEEK_END) != at for file in files.values()):
                     raise Conflict(self.place)
-                left = memoryview(data)
-                while left:
-                    left = left[file.write(left) :]
-                os.fdatasync(file.fileno())
+                for file in files.values():
+                    left = memoryview(data)
+                    while left:
+                        left = left[file.write(left) :]
+                for file in files.values():
+                    os.fdatasync(file.fileno())
                 stored = _read(self._root / then)
-                if not (path.exists() and os.path.samestat(path.stat(), os.fstat(file.fileno()))):
-                    raise Conflict(self.place)  # it is gone, or another file system is mounted here now
+                for path, file in files.items():
+                    if not (path.exists() and os.path.samestat(path.stat(), os.fstat(file.fileno()))):
+                        raise Conflict(self.place)  # it is gone, or another file system is mounted here now
             return stored
 
         return await self._run(append)

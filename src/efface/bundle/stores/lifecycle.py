@@ -11,8 +11,9 @@ from xml.etree.ElementTree import Element
 _UNREADABLE_CLASSES = {"GLACIER", "DEEP_ARCHIVE"}  # an object there must be recalled before it can be read
 # How the names begin that efface writes under its prefix. Rules for other names in a shared bucket are harmless.
 _OWN_STARTS = (
-    "abandoned/", "anchor", "bundle-position", "claims/", "content-", "entries/", "facts/", "founding-", "head",
-    "keys/", "log/", "manifests/", "markers/", "moves/", "pulses/", "reserve/", "tail", "text-sent",
+    "abandoned/", "anchor", "bundle-position", "claims/", "content-", "counts/", "entries/", "facts/", "founding-",
+    "head", "keys/", "log/", "manifests/", "markers/", "moves/", "pulses/", "recovery-copies/", "recovery-log/",
+    "reserve/", "tail", "text-sent",
 )  # fmt: skip
 
 

@@ -95,8 +95,8 @@ class ObjectStore(Protocol):
         It needs no claim: of any number of rivals with one tag, one wins, however late the others come.
         """
 
-    async def append(self, name: str, data: bytes, at: int, then: str) -> Stored | None:
-        """Only in a folder: adds to an object of `at` bytes, and afterwards reads another. A crash may tear the end."""
+    async def append(self, names: list[str], data: bytes, at: int, then: str) -> Stored | None:
+        """Only in a folder: adds to objects of `at` bytes, and then reads another. A crash may tear their ends."""
 
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:
         """A swap by the writer that holds the claim. The next claim removes whatever it leaves half-written."""

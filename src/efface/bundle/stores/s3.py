@@ -134,7 +134,7 @@ class BucketStore:
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:
         return await self.swap(name, data, tag)
 
-    async def append(self, name: str, data: bytes, at: int, then: str) -> Stored | None:
+    async def append(self, names: list[str], data: bytes, at: int, then: str) -> Stored | None:
         raise ArchiveError(f"{self.place} is a bucket, which takes no append")
 
     async def swap(self, name: str, data: bytes, tag: str | None) -> str:

@@ -39,6 +39,11 @@ class Place:
         except TimeoutError:
             raise ArchiveError(f"{self.bundle.store.place} does not answer") from None
 
+    @property
+    def takes_copies(self) -> bool:
+        """Nothing names a shard's last entry, so that must not rest on one object. A run has its note (holding.py)."""
+        return False
+
     def is_open(self, gate: Gate | None) -> bool:
         known = self._state.bundle
         ours = known.origin, known.generation, self.mirror
@@ -90,6 +95,10 @@ class Place:
 
 
 class Home(Place):
+    @property
+    def takes_copies(self) -> bool:
+        return not self._state.bundle.mirrors.written
+
     async def _require_in_force(self, seen: Seen) -> None:
         """A claim changes the tail before the gate, and a move closes the gate only once its switch is logged."""
         await self._require_tail()

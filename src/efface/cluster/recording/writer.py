@@ -10,16 +10,17 @@ from collections import deque
 from typing import NamedTuple
 
 from efface.base.errors import Overloaded, Unavailable
-from efface.base.tasks import now_s
+from efface.base.tasks import now_s, together
 from efface.bundle.recovery_log import gate as gates
 from efface.bundle.recovery_log import segments
 from efface.bundle.recovery_log.gate import GATE, Gate
-from efface.bundle.recovery_log.segments import Record
+from efface.bundle.recovery_log.segments import CONTROL, Record
 from efface.bundle.stores.objects import ArchiveError, Conflict, Stored, takes_any_writer
 from efface.cluster.recording.needs import Needs
 from efface.cluster.recording.places import Place
 
 PACE_S = 0.02  # between the starts of a bucket's writes
+COPYING_PACE_S = 1 / 30  # the same where each may be two requests
 OVERLAPPING = 8
 LATE = 1.5  # times the usual time
 STUCK_S = 2.0  # a write that is older no longer holds others back
@@ -50,7 +51,7 @@ class _Batch:
 
 
 class _Segment(NamedTuple):
-    name: str
+    names: list[str]  # with its copy's
     mask: int
     epoch: str
     begun_s: float
@@ -96,7 +97,8 @@ class Writer:
         loop, self._timer = asyncio.get_running_loop(), None
         if not self._queue:
             return
-        most, pace_s = (OVERLAPPING, PACE_S) if self._is_bucket else (1, 0.0)
+        bucket_pace_s = COPYING_PACE_S if self._place.takes_copies else PACE_S
+        most, pace_s = (OVERLAPPING, bucket_pace_s) if self._is_bucket else (1, 0.0)
         begun_s = list(self._running.values())
         due_s = max(self._begun_s + pace_s, begun_s[-most] + STUCK_S if len(begun_s) >= most else -math.inf)
         self._timer = loop.call_at(due_s, self._begin) if due_s > now_s() else loop.call_soon(self._begin)
@@ -147,14 +149,23 @@ class Writer:
                 return
         raise ArchiveError(f"the recovery log in {self._bundle.store.place} keeps changing")
 
+    def _needs_copy(self, mask: int) -> bool:
+        return bool(mask & ~CONTROL) and self._place.takes_copies
+
+    async def _create(self, mask: int, frame: bytes) -> list[str]:
+        name = segments.new_name(mask)
+        names = [name, segments.copy_of(name)] if self._needs_copy(mask) else [name]
+        await together(*(self._bundle.store.swap(each, frame, None) for each in names))
+        return names
+
     async def _put(self, batch: _Batch) -> bool:
-        store, name = self._bundle.store, segments.new_name(batch.mask)
+        store = self._bundle.store
         if not self._is_open:
             await self._place.open()
-        await store.swap(name, segments.frame(self._bundle, 0, batch.records), None)
-        if len(self.written) >= REMEMBERED:
+        names = await self._create(batch.mask, segments.frame(self._bundle, 0, batch.records))
+        self.written |= dict.fromkeys(names, Needs.of(batch.records))
+        while len(self.written) > REMEMBERED:
             del self.written[next(iter(self.written))]
-        self.written[name] = Needs.of(batch.records)
         self._is_open = is_open = await self._place.counts(self._gate_in(await store.get(GATE)))
         return is_open
 
@@ -163,15 +174,17 @@ class Writer:
         store, segment, self._segment = self._bundle.store, self._segment, None
         self._mask |= batch.mask
         is_full = segment and (segment.size >= SEGMENT_BYTES or now_s() > segment.begun_s + SEGMENT_S)
-        if segment and segment.mask == self._mask and not is_full:
+        fits = segment and segment.mask == self._mask and len(segment.names) == 1 + self._needs_copy(self._mask)
+        if segment and fits and not is_full:
             frame = segments.frame(self._bundle, segment.frames, batch.records)
             try:
-                stored = await store.append(segment.name, frame, segment.size, GATE)
+                stored = await store.append(segment.names, frame, segment.size, GATE)
             except Conflict:  # it has been collected
                 return False
         else:
-            segment = _Segment(segments.new_name(self._mask), self._mask, (await self._place.open()).epoch, now_s())
-            await store.swap(segment.name, frame := segments.frame(self._bundle, 0, batch.records), None)
+            mask, epoch = self._mask, (await self._place.open()).epoch
+            frame = segments.frame(self._bundle, 0, batch.records)
+            segment = _Segment(await self._create(mask, frame), mask, epoch, now_s())
             stored = await store.get(GATE)
         gate = self._gate_in(stored)
         if not (gate and gate.epoch == segment.epoch and await self._place.counts(gate)):
