@@ -12,9 +12,10 @@ from efface.bundle.succession import HEARTBEAT_S
 from efface.cluster.bundling.leasing import LONG_LEASE_S
 from efface.gate import recent
 from tests.simulation.loop import current
+from tests.simulation.mirror_faults import place_away
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
-from tests.simulation.test_claim_checks import count_looks
+from tests.simulation.test_claim_checks import ELSEWHERE, count_looks, resume_after_a_restore_and_a_move
 from tests.simulation.test_stopped_machines import resume_after_a_restore
 
 OLD, NEW = b"o" * 32, b"n" * 32
@@ -122,3 +123,13 @@ async def test_a_caller_that_stood_still_too_is_refused_from_the_next_periodic_l
     await asyncio.sleep(HEARTBEAT_S + 0.1)
     with pytest.raises(Unavailable):
         await old.once("get_record", id="a")
+
+
+@simulated(nodes=1, apart=True, bundle_lease_s=LONG_LEASE_S)
+async def test_the_periodic_look_meets_a_claim_though_the_bundle_has_since_moved_out_of_reach(shop):
+    await settled(shop)
+    await read_with(shop, OLD)
+    old = await resume_after_a_restore_and_a_move(shop)
+    with place_away(old.world, ELSEWHERE):
+        await asyncio.sleep(HEARTBEAT_S + 0.1)
+        assert not await attempt(old.once("get_record", id="a"))

@@ -65,7 +65,7 @@ class Site:
     async def find(self, only_reads: bool = False) -> tuple[Bundle, Tail | None]:
         first = Bundle.of(self._env.config, self.open_store(self._env.settings.bundle_path))
         try:
-            bundle, tail = await follow_moves(first, self.open_store, only_reads)
+            bundle, tail = await follow_moves(first, self.open_store, only_reads, self._state.bundle.generation)
         except ArchiveError:
             self.see(first, None)
             raise
