@@ -132,7 +132,9 @@ class Revocations:
                 async with asyncio.timeout(NOTES_S):
                     found = await control_runs([mirror := bundle.at(self._open_store(place))])
                     seen = (await gate.read(mirror)).gate
-                    return found.runs if seen and seen.mirror == mark else None
+                    # This node has applied the entry of the new mark, and so all that the old one acknowledged before.
+                    has_joined_again = seen and mirrors.written.get(seen.mirror) == place
+                    return found.runs if seen and (seen.mirror == mark or has_joined_again) else None
             return None
 
         mirrors = self._log.state.bundle.mirrors
