@@ -245,6 +245,9 @@ async def test_no_reader_is_shown_a_change_that_the_bundle_lacks(shop, fault):
         found = [await shop.once("get_record", id=name) for name in ("new", "edited", "deleted")]
         return [one and one.chunks[0].text for one in found] != [None, "first", "first"]
 
+    async def are_all_shown() -> bool:
+        return await shop.found("second") == ["edited", "new"] and not await shop.text("deleted")
+
     await shop.store(record("edited", "first"), record("deleted", "first"))
     await shop.snapshot()
     machines, shard = shop.world.machines, shop.shards[0]
@@ -260,7 +263,7 @@ async def test_no_reader_is_shown_a_change_that_the_bundle_lacks(shop, fault):
         assert not await within(20, is_any_shown, 0.1)
     assert await within(30, is_any_shown, 0.01)
     await shop.settle()
-    need(await shop.found("second") == ["edited", "new"], "all the changes to be shown")
+    need(await within(1, are_all_shown, 0.01), "all the changes to be shown")
     await lose_and_give_up(shop)
     assert await shop.found("second") == ["edited", "new"] and not await shop.text("deleted")
 

@@ -29,7 +29,7 @@ async def test_no_two_write_at_once_and_each_process_has_one_thread_wait(disks, 
 
     results = await asyncio.gather(*(disk.run_in_turn("shards", write) for disk in disks for _ in range(8)))
     assert {at_once for at_once, _ in results} == {1}
-    assert all(disk._threads._started <= 2 for disk in disks)
+    assert all(len(disk._threads._pool.inboxes) <= 2 for disk in disks)
 
 
 async def test_a_frozen_holder_is_waited_for_once_and_then_passed_by_all(disks, monkeypatch):
