@@ -3,7 +3,7 @@
 `python benchmarks/timeline.py --dim 384 --rate 45000 --perf` makes the tables. The run is at full size: 2 million chunks of 384
 dimensions, 45,000 searches and 2,000 chunk writes a second, and 8,000 erasures in a minute, on three nodes that share 32 cores.
 
-**The question for a borrowed machine.** On the machine that builds the project, the host took 5 to 9 of the 32 cores during
+**The question.** On a crowded virtual machine, the host took 5 to 9 of the 32 cores during
 this run, and the load generator fell behind before the first erasure. Where does the time go on a machine that does nothing else?
 One virtual machine with 32 AMD EPYC cores answers that. Each table is one run, under `perf` and the sampler.
 
