@@ -22,6 +22,7 @@ from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.cluster.control.state import ClusterState
 from efface.node import enrolment
 from efface.placement import balance, load, plan
+from efface.server import draft_notes
 from efface.shard.spread import moving
 from tests.known_bugs.marks import known_bug
 from tests.simulation import inspection
@@ -196,6 +197,18 @@ def test_tenants_spread_with_every_promise_kept(seed):
 @pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=known_bug("shut_out_before_lapsed", strict=False)), 37])
 def test_nodes_come_and_go_with_every_promise_kept(seed):
     assert changing(seed).failure is None
+
+
+def test_a_removed_node_keeps_no_draft_of_a_note():
+    async def script(clients: Clients) -> None:
+        disk = clients.world.machines["n1"].disk
+        clients.world.machines["n1"].kill()
+        disk.create(f"{draft_notes.FOLDER}/0-{bytes(12).hex()}")
+        assert disk.listdir(draft_notes.FOLDER)
+        enrolment.wipe(disk)
+        assert not disk.listdir(draft_notes.FOLDER)
+
+    assert simulate(1, script, Shape(nodes=3)).failure is None
 
 
 def test_searches_alone_move_other_shards_off_a_hot_shards_nodes_and_turn_new_tenants_away():

@@ -16,6 +16,7 @@ from efface.base.net.tcp import TcpNetwork
 from efface.base.tasks import insist
 from efface.cluster.etcd.process import bar_withdrawn
 from efface.cluster.keys import keeper, replica_keys
+from efface.server import draft_notes
 
 LOOK_S = 0.5
 REMOVED = "this node has been removed from the cluster and its key destroyed; its folder can be deleted"
@@ -90,6 +91,8 @@ def wipe(disk: Disk) -> None:
     for name in disk.listdir(keeper.FOLDER):
         disk.shred_file(f"{keeper.FOLDER}/{name}")
     replica_keys.remove_replicas(disk, replica_keys.FOLDER)
+    if disk.is_folder(draft_notes.FOLDER):  # no log takes them now
+        disk.remove_tree(draft_notes.FOLDER)
 
 
 async def _withdrawn(network: TcpNetwork) -> None:
