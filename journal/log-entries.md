@@ -118,3 +118,21 @@ apsw holds the GIL through a sync when the VFS is written in Python. The write-a
 and 435 ms after it, while the way through the log appender had a p99 of only about 100 ms. An append and a write to the bucket each took
 7 ms at the median and about 32 at the p99. The rest was not traced. One suspect is the coordinator, which is asked whenever a target has matched nothing:
 `Ledger._counted` walks over all open erasures for each count, and its checkpoint is on its loop too.
+
+## The start of a large cluster
+
+With the recovery log, each shard logs a key for its entries. A simulated start of 60 nodes and 20 shards went from 54 entries to 77.
+We guessed that this was one entry for each shard, but making the key at a shard's first fact only brought it to 68, and would slow
+the first write. The rest were the other steps of a start, which come a few hundredths of a second apart and each took an entry.
+
+From 16 nodes on, those steps now wait until a gap has passed since the last entry, and go with any other proposal that comes first.
+A shard's later keys never wait, since a failover or a purge needs them. With two seeds, and all of a primary's signing keys waiting:
+
+| Gap | Entries | Ready after, in simulated seconds |
+| --- | --- | --- |
+| None | 77, 71 | 6.4, 6.2 |
+| 0.1 s | 44, 57 | 5.2, 7.4 |
+| 0.15 s | 44, 61 | 6.4, 7.4 |
+| 0.25 s, chosen | 35, 37 | 4.8, 5.3 |
+
+The cost is that a dealing in such a cluster may take up to half a second longer. It was not timed on real nodes.
