@@ -39,6 +39,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## A check went out of date
 
+- [Two nodes overwrote each other's mark in a mirror](two_marks_for_one_mirror.md)
 - [An outage that was long past let a thawed machine serve an erased person](past_outage_spares_a_look.md)
 - [A slow reply from one shard undid the `seen` that another had given](slow_reply_undoes_seen.md)
 - [A cluster that was being replaced could abandon the place with the claim](abandon_during_restore.md)

@@ -1,6 +1,7 @@
 """Mirrors of the recovery log: any one place may be away, and a restore still undoes nothing."""
 
 import asyncio
+import itertools
 from unittest.mock import patch
 
 import pytest
@@ -12,6 +13,8 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt
 from efface.bundle.recovery_log.gate import GATE
 from efface.cluster.bundling.revocations import IsRevoked
+from efface.cluster.recording.collector import Collector
+from efface.cluster.recording.mirrors import MirrorKeeper
 from tests.simulation import archive_faults
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import Backup, running_on
@@ -113,6 +116,39 @@ async def test_a_restored_cluster_that_never_wrote_to_the_bundle_leaves_the_mirr
         destroy(shop.world)
     await shop.restore(taken)
     await require_nothing_undone(shop, 2)
+
+
+@pytest.mark.parametrize("mirrors", [FOLDER, f"{FOLDER},{BUCKET}"])
+def test_nodes_that_all_take_charge_after_a_restore_leave_the_mirrors_fit_for_the_next(mirrors):
+    @simulated(bundle_mirrors=mirrors)
+    async def script(shop):
+        world = shop.world
+        await joined(shop)
+        taken = await shop.snapshot()
+        await work_on(shop, 2, 0)
+        destroy(world)
+        await shop.restore(taken)
+        offer, step, turns = MirrorKeeper._offer, MirrorKeeper._step, itertools.count()
+
+        async def offer_in_turn(keeper, place):
+            """Each finds the gate that the one before has opened, while the log still lacks that mark."""
+            await asyncio.sleep(next(turns) % 6 * 0.3)
+            return await offer(keeper, place)
+
+        async def step_late(keeper):
+            await asyncio.sleep(2 * (not keeper._state.bundle.mirrors.read))
+            return await step(keeper)
+
+        with (
+            patch.object(Collector, "is_in_charge", property(lambda collector: collector._log.booted)),
+            patch.multiple(MirrorKeeper, _offer=offer_in_turn, _step=step_late),
+        ):
+            assert await within(PATIENCE_S, lambda: world.etcd.state.bundle.mirrors.written, 0.01)
+            destroy(world)
+        await shop.restore(taken)
+        await require_nothing_undone(shop, 2)
+
+    script()
 
 
 @simulated(bundle_mirrors=FOLDER, apart=True, bundle_lease_s=60.0)
