@@ -196,6 +196,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [The workload and its generator](workload.md)
 - [The baseline](baseline.md)
 - [What the fixes since 0.2.0 cost](cost-of-fixes.md)
+- [What the speed work since 0.3.0 gains at full size](gains-since-030.md)
 - [Measuring the peers](peers.md)
 - [The simulation](simulation.md)
 - [Splitting the tests](test-tiers.md)

@@ -273,6 +273,13 @@ searches a CPU-second against 4,312 to 4,668, which shows no gain. **Two of thei
 CPU-second. Neither was valid, since the p99 of the worst 10 s was 176 and 143 ms. No search failed. One run of the previous release,
 e656f5a, on the same machine gave 2,772, and was not valid either: its p99 was 53 ms, and 0.8% of its searches failed.
 
+## Latency through a burst, before 0.2.0
+
+![Search latency in each second of a burst of erasures](burst.svg)
+
+`benchmarks/plot_burst.py` drew this from a run of a development build of 0.2.0, at 21,000 searches a second over HTTP, under a profiler and on a
+machine that did other work too. **That run was not valid:** the p99 of its worst 10 s was 126 ms. No search failed.
+
 ## Figures of earlier releases
 
 These are of 1d888f0 or, where they say so, of e2178d0, on idle virtual machines with 32 EPYC cores. They were counted up to the
