@@ -92,7 +92,8 @@ def watch(watched: dict[int, Process], start_at: float, goes_on: Callable[[], bo
 
 
 @contextlib.contextmanager
-def recording(watched: dict[int, Process], path: Path) -> Iterator[None]:
+def recording(path: Path) -> Iterator[None]:
+    """Of all cores, since a counter for each thread on each core needs more descriptors than a process may have."""
     command = [
         "perf",
         "record",
@@ -107,7 +108,7 @@ def recording(watched: dict[int, Process], path: Path) -> Iterator[None]:
         "-o",
         str(path),
     ]
-    with subprocess.Popen([*command, "-p", ",".join(map(str, watched))]) as perf:
+    with subprocess.Popen([*command, "--all-cpus"]) as perf:
         try:
             yield
         finally:

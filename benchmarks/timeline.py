@@ -131,6 +131,8 @@ def print_last(before: list[Second], tail: list[Second], stores: list[Process]) 
         cells = (before, "cpu"), (before, "core"), (tail, "cpu"), (tail, "core"), (tail, "on disk")
         return [name, *(f"{statistics.median(spent(s, each, what) for each in some):.1f}" for s, what in cells)]
 
+    if not tail:
+        return
     last = sorted(stores, key=lambda store: spent(tail, store, "cpu"), reverse=True)[:3]
     table(
         ["Store", "CPU-s until 90%", "Waited for a core, s", f"CPU-s in the last {len(tail)} s", "Waited", "On disk"],
@@ -193,7 +195,7 @@ def main() -> None:
         watched, start_at = sampling.processes(list(map(cluster.pid, range(own.nodes)))), time.time() + LEAD_S
         command += ["--stage", "run", "--start-at", str(start_at), "--output", str(output)]
         with (
-            sampling.recording(watched, stacks) if own.perf else contextlib.nullcontext(),
+            sampling.recording(stacks) if own.perf else contextlib.nullcontext(),
             subprocess.Popen(command, stdout=subprocess.PIPE) as bench,
             ThreadPoolExecutor() as threads,
         ):
