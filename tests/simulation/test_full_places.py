@@ -47,6 +47,38 @@ def test_a_snapshot_that_fills_its_place_frees_it_and_spares_the_one_before(plac
     script()
 
 
+@pytest.mark.parametrize(
+    ("place", "step"),
+    [("archive", "content-"), ("bundle", "keys/"), ("bundle", "manifests/"), ("bundle", "head"), ("bundle", "pulses/")],
+)
+@simulated()
+async def test_erasures_go_on_at_whichever_step_of_a_snapshot_the_quota_is_reached(shop, place, step):
+    await shop.store(record("a", "secret", who="ada"), record("b", "text"))
+    whole = await shop.snapshot()
+    await shop.store(record("c", "newer"))
+    await fill_tenants(shop, 60)
+    store, before = getattr(shop, place), set(shop.archive.objects)
+    write = store.replace
+
+    async def fill(name, data, tag):
+        tag = await write(name, data, tag)
+        if name.startswith(step) and len(set(shop.archive.objects) - before) >= 50:
+            store.quota, store.replace = store.used, write
+        return tag
+
+    store.replace = fill
+    taken = (await shop.ask("create_snapshot")).id
+    await reach("the quota", lambda: store.replace is write)
+    assert await within(60, lambda: not shop.world.etcd.state.snapshots.taking)
+    if shop.world.etcd.state.snapshots.is_ready(taken):  # it has just fitted, and then the operator must make room
+        await shop.ask("delete_snapshot", id=taken)
+    await shop.certificate(await shop.erase("ada"))
+    assert "secret" not in await words_in_snapshots(shop.world)
+    store.quota = float("inf")
+    await shop.restore(whole)
+    await reach("the restored cluster", lambda: shop.has_text("b", "text"))
+
+
 @pytest.mark.parametrize("place", ["archive", "bundle"])
 @simulated()
 async def test_deleting_every_snapshot_frees_a_place_that_something_else_has_filled(shop, place):

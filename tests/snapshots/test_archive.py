@@ -5,8 +5,9 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
+from efface.base.errors import Unavailable
 from efface.base.items import Head, Item, Kind
-from efface.bundle.stores.objects import ArchiveError
+from efface.bundle.stores.objects import ArchiveError, Full
 from efface.engine.catalog import WATERMARK_KEY
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import content_folder, last_part, write
@@ -288,3 +289,23 @@ async def test_the_bundle_opens_only_with_the_right_keys():
         head.secret(X25519PrivateKey.generate())
     with pytest.raises(ArchiveError, match="another key"):
         head.catalog(b"x" * 32)
+
+
+@pytest.mark.parametrize(
+    ("place", "failure", "is_last"),
+    [("/folder", Full, True), ("/folder", ArchiveError, False), ("s3://bucket", Full, False)],
+)
+async def test_a_closed_turn_names_its_last_head_only_if_no_write_can_still_land(place, failure, is_last):
+    world = await World().open()
+    archive, version = world.archive, world.archive.catalog.version
+    world.site.bundle.place = place
+    with patch.object(world.site.bundle, "swap", side_effect=failure("refused")), pytest.raises(failure):
+        await archive.commit()
+    assert archive.close() == (version if is_last else None)
+
+
+async def test_a_closed_turn_commits_no_more():
+    archive = (await World().open()).archive
+    assert archive.close() == archive.catalog.version
+    with pytest.raises(Unavailable):
+        await archive.commit()

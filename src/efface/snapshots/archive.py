@@ -18,7 +18,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.bundle.carbons import secret_from
 from efface.bundle.copies import Damaged
-from efface.bundle.stores.objects import ArchiveError, TakenOver, own_names
+from efface.bundle.stores.objects import ArchiveError, Full, TakenOver, own_names, takes_any_writer
 from efface.cluster.control import commands as c
 from efface.snapshots import heartbeats
 from efface.snapshots.bundle import (
@@ -58,6 +58,7 @@ class Archive:
         self._asked = self._committed = 0
         self._version = catalog.version
         self._broken = False
+        self._may_land = False  # a write of the head is on its way, for all that is known
 
     @classmethod
     async def open(cls, site: Site, secret: bytes, inherited: bytes | None = None, *, create: bool) -> "Archive":
@@ -150,11 +151,20 @@ class Archive:
                 self.catalog.commits += 1
                 asked, version = self._asked, self.catalog.version
                 head = Head.of(site.cluster, self.catalog, self.secret, site.operator_key).encode()
+                self._may_land = True
                 try:
                     self._tag = await site.bundle.swap(HEAD, head, self._tag)
-                    self._committed, self._version, self.head = asked, version, head
+                    self._committed, self._version, self.head, self._may_land = asked, version, head, False
+                except Full:
+                    self._may_land = takes_any_writer(site.bundle)  # a bucket may have refused only a repeat
+                    raise
                 finally:
                     self._broken = self._committed < asked
+
+    def close(self) -> tuple[int, int] | None:
+        """Ends this turn. Gives the version that it last committed, unless a write of the head may yet land."""
+        self._broken = True
+        return None if self._may_land else self._version
 
     def committed(self) -> c.ArchiveCommitted:
         """Goes into the log with whatever relies on the head, so that a later leader can tell an old copy."""

@@ -257,7 +257,7 @@ class SnapshotLeader:
             await archive.require_current()
             raise
         finally:
-            self._leadership = None
+            self._leadership, self._shedding.closed_at = None, archive.close()
 
     async def _beat(self, archive: Archive | None) -> NoReturn:
         """Shows that this node can reach the log and write to both places."""

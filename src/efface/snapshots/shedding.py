@@ -3,6 +3,7 @@
 No writer can be shut out then, so this deletes only what no head can ever need again, however late the deletion comes:
 
 - Key files and manifests of earlier turns that the head does not list. No earlier leader can commit any more.
+- Those of the head's own turn too, if this node has closed that turn at this very head, with no write of it on its way.
 - Content that no kept snapshot shows. Only a snapshot writes content, none ran during the look, and a later one reuses
   only the files of one that is kept.
 - The key files of slices that no kept snapshot shows.
@@ -30,6 +31,7 @@ class Shedding:
         self._follower, self._snapshots, self._sites, self._secret = follower, follower.state.snapshots, sites, secret
         self._next_s = float("-inf")
         self.is_due = False  # a write has found a place full
+        self.closed_at: tuple[int, int] | None = None  # what `Archive.close` gave for this node's last turn
 
     async def look(self) -> None:
         snapshots = self._snapshots
@@ -63,9 +65,9 @@ class Shedding:
         await self._follower.propose()
         if self._situation() != began:
             return
-        is_earlier = Turn(catalog.turn, 0).follows
+        is_over = Turn(catalog.turn + 1 if catalog.version == self.closed_at else catalog.turn, 0).follows
         content = [name for name in content if name not in needed]
-        keys = [name for name in (*keys, *manifests) if name in unshown or (name not in needed and is_earlier(name))]
+        keys = [name for name in (*keys, *manifests) if name in unshown or (name not in needed and is_over(name))]
         if content or keys:
             log.warning("a place of the snapshots is full, so %d needless files are deleted", len(content) + len(keys))
             await site.delete_content(content)
