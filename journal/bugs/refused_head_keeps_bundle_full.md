@@ -19,3 +19,6 @@ and the head would then list files that are gone. A new turn would shut it out, 
 
 **Tests.** `test_erasures_go_on_at_whichever_step_of_a_snapshot_the_quota_is_reached` sets the quota at each kind of write, so that no
 shift in sizes can hide a step. `test_a_closed_turn_names_its_last_head_only_if_no_write_can_still_land`.
+
+A sweep by bytes also stalls where the snapshot just fits and is kept, and the erasure's own writes then do not. That is the reserve's
+job, and the fake store has none.
