@@ -22,3 +22,7 @@ shift in sizes can hide a step. `test_a_closed_turn_names_its_last_head_only_if_
 
 A sweep by bytes also stalls where the snapshot just fits and is kept, and the erasure's own writes then do not. That is the reserve's
 job, and the fake store has none.
+
+**Open.** Since shards' entries are written twice, the first test's plain case of the bundle stalls for another reason. The failed snapshot's
+files are all gone and 21 KB are free, but the erasure's facts, tail and segments take 22 KB. The recovery log's 260 KB then stay:
+its collector writes (the gate's epoch, the tail) before it deletes.
