@@ -547,6 +547,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A spread to a full disk froze half a tenant](frozen_range_never_thaws.md)
 - [Carbons filled the bundle, and no erasure was acknowledged](full_bundle_never_clears.md)
 - [A snapshot filled the bundle with its manifest, and no erasure was acknowledged](refused_head_keeps_bundle_full.md)
+- [A full bundle could not free its recovery log](no_room_for_checkpoint.md)
 - [Nothing refused writes before memory ran out](memory_runs_out.md)
 - [A move to a place with no room for the log never ended](move_to_full_place_hangs.md)
 - [One nearly full disk stopped its shards' writes until an operator came](one_full_disk_stops_writes.md)

@@ -127,3 +127,18 @@ def test_a_bucket_with_an_endpoint_of_its_own_gets_no_general_key():
 def test_a_peek_at_a_tail_that_hangs_does_not_wait(tmp_path):
     os.mkfifo(tmp_path / "tail")
     assert not bundle_in(tmp_path).store.peek("tail", 256)
+
+
+def test_a_copy_is_dropped_for_room_only_if_its_segment_has_all_its_bytes(tmp_path):
+    async def main():
+        store, kept = bundle_in(tmp_path).store, []
+        for first, stays in (b"ab", False), (b"abc", False), (b"a", True), (b"xb", True), (None, True):
+            name = segments.new_name(1)
+            await store.swap(segments.copy_of(name), b"ab", None)
+            if first:
+                await store.swap(name, first, None)
+            kept += [name] * bool(first) + [segments.copy_of(name)] * stays
+        await reading.drop_copies(store)
+        assert await segments.names_in(store) == sorted(kept)
+
+    asyncio.run(main())

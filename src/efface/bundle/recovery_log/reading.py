@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from efface.base.tasks import TaskGroup, paced, together
 from efface.bundle.recovery_log import segments
+from efface.bundle.recovery_log.gate import FOLDER
 from efface.bundle.recovery_log.segments import CONTROL, Entry, Opened, Run
 from efface.bundle.stores.objects import Conflict, ObjectStore
 from efface.bundle.tail import Bundle
@@ -70,3 +71,11 @@ async def copy(source: ObjectStore, target: ObjectStore) -> None:
     present = set(await segments.names_in(target))
     async for some in paced([name for name in await segments.names_in(source) if name not in present], PARALLEL):
         await together(*map(copy_one, some))
+
+
+async def drop_copies(store: ObjectStore) -> None:
+    """Those whose segment has all their bytes. A frame that comes meanwhile counts only once the segment has it."""
+    for name in segments.own(await store.names(FOLDER)):
+        second = await store.get(segments.copy_of(name))
+        if second and (first := await store.get(name)) and first.data.startswith(second.data):
+            await store.delete([segments.copy_of(name)])

@@ -14,7 +14,7 @@ from efface.base.tasks import TaskGroup, attempt, attempt_all
 from efface.bundle.recovery_log import gate as gates
 from efface.bundle.recovery_log import reading, segments
 from efface.bundle.recovery_log.segments import Run
-from efface.bundle.stores.objects import takes_any_writer
+from efface.bundle.stores.objects import Full, takes_any_writer
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 from efface.cluster.control.rescue import rescued
@@ -41,6 +41,7 @@ class Collector:
         self._log, self._state, self._recorder, self._checkpoint = own, own.state, recorder, checkpoint
         self._env, self._places = recorder.places.control.env, recorder.places
         self._known: dict[Place, Known] = {}
+        self._full: set[Place] = set()  # at their last round
 
     @property
     def is_in_charge(self) -> bool:
@@ -77,7 +78,12 @@ class Collector:
         return found
 
     async def _collect(self, place: Place, known: Known) -> None:
-        await self._survey(place, known)
+        try:
+            await self._survey(place, known)
+        except Full:
+            await self._make_room(place)
+            raise
+        self._full.discard(place)
         needs_shards = any(isinstance(needs, Barrier) or needs.stamps for needs in known.values())
         covers = await self.covers() if needs_shards else {}
         due = {
@@ -95,6 +101,13 @@ class Collector:
                 for name in due:
                     del known[name]
                 self._clear_notice()
+
+    async def _make_room(self, place: Place) -> None:
+        """No segment can go without a checkpoint, which needs room. A failed snapshot gets a round to free its own."""
+        if place in self._full:
+            async with place.within(LONG_STEP_S):
+                await reading.drop_copies(place.bundle.store)
+        self._full.add(place)
 
     async def _cover_runs(self, place: Place, ends: dict[str, list[End]]) -> list[str]:
         """Has the tail take the control log's entries in these segments. Returns those whose entries it has."""
