@@ -75,6 +75,8 @@ async def test_a_subject_that_is_erased_while_its_write_is_in_doubt_takes_all_al
     erasure = await insist(lambda: clients.erase(subject))
     assert await left_of(clients, record, artifact) == (False, False)
     clients.history.records[record].subjects[subject] = clients.history.tick()  # so that its remains are looked for
+    for node in clients.world.machines:  # one has only just started
+        await insist(lambda node=node: clients.follow(erasure, node))
     await clients.wait_complete(erasure)
     await Faults(clients).lose_all_power(clients.world.machines["n1"])
     await clients.world.until(lambda: unwhole(clients.world), 60)

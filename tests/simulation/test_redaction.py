@@ -11,7 +11,7 @@ from tests.simulation.clients import vector_of
 from tests.simulation.folders import remains_on_disks, restore_folders
 from tests.simulation.plain import record, summary
 from tests.simulation.redactions import CARD, first_version, open_shop, redact, redacted, result_of, ticket
-from tests.simulation.scripted import losing_writes, simulated, within
+from tests.simulation.scripted import losing_writes, simulated, within, without_interim_snapshots
 
 layouts = pytest.mark.parametrize("is_remote", [False, True])
 
@@ -297,6 +297,7 @@ async def test_records_keep_their_new_keys_across_a_spread_a_restart_and_a_scan(
 
 
 @losing_writes()
+@without_interim_snapshots()  # one that ran after the redaction would keep the record
 @layouts
 @pytest.mark.parametrize("way", ["snapshot", "unpurged snapshot", "folders", "give-up"])
 def test_after_going_back_the_record_is_absent_until_it_is_sent_again(is_remote, way):
