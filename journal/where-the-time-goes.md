@@ -85,3 +85,193 @@ What it shows:
 - **The log processes took 0.8 core with no erasures,** in looks at the bundle for searches.
 
 The order of work follows: the look at the bundle, the way to the scan, the stores' Python in a burst, and one cap on background work.
+
+## After the first changes
+
+**The questions.** Small runs on a crowded machine halved a search and cut a third from the burst. What is left of that at full size, on
+both workloads? What does TLS cost? Do seven nodes meet the limits on a slow bucket? Each run below is single. The machines were
+of two kinds, and the newer one (with AVX-VNNI) is much faster, so only [the alternating runs](gains-since-030.md) compare commits.
+
+### The reference on the newer processor (d433f1fa)
+
+**The run took 89 s against 61, and 650 CPU-s against 168.** That is 6,271 searches a CPU-second, and it was valid. A search took 65 µs, a
+write 31 ms, and the burst 202 CPU-s.
+
+| Seconds from the first erasure | Half of the work | 90% | 99% | Half of the nodes | 90% | The last |
+| --- | --- | --- | --- | --- | --- | --- |
+| block | 31 | 55 | 61 | 61 | 61 | 61 |
+| purge | 75 | 85 | 87 | 87 | 87 | 87 |
+| certify | 87 | 89 | 89 | 89 | 89 | 89 |
+| rebuild | 65 | 75 | 77 | 77 | 77 | 77 |
+
+| Phase | Processes | Cores | Loop runs, % | Waits for a core | For a lock | In the kernel | For a message | Threads on disk | CPU: Python, % | CPU: own C, % | CPU: libraries, % | CPU: network, % | CPU: files, % | CPU: page faults, % | CPU: other kernel, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| calm | serve | 3.62 | 30 | 0 | 0 | 0 | 70 | 0.0 | 32 | 39 | 10 | 17 | 0 | 0 | 2 |
+| calm | store | 1.01 | 3 | 0 | 0 | 0 | 97 | 0.2 | 52 | 5 | 22 | 3 | 9 | 2 | 8 |
+| calm | log | 0.03 | 1 | 0 | 0 | 0 | 99 | 0.0 | 61 | 0 | 17 | 17 | 0 | 0 | 6 |
+| calm | coordinator | 0.05 | 1 | 0 | 0 | 0 | 99 | 0.0 | 65 | 0 | 12 | 6 | 3 | 0 | 15 |
+| calm | etcd | 0.12 |  |  |  |  |  | 0.1 | 0 | 0 | 50 | 6 | 0 | 0 | 44 |
+| erasures arrive | serve | 4.13 | 34 | 0 | 0 | 0 | 66 | 0.0 | 35 | 34 | 9 | 18 | 0 | 0 | 3 |
+| erasures arrive | store | 1.55 | 6 | 0 | 0 | 0 | 94 | 0.1 | 64 | 3 | 16 | 3 | 5 | 1 | 8 |
+| erasures arrive | log | 0.32 | 9 | 0 | 0 | 0 | 91 | 0.0 | 54 | 0 | 20 | 7 | 5 | 1 | 13 |
+| erasures arrive | coordinator | 0.10 | 3 | 0 | 0 | 0 | 97 | 0.0 | 56 | 0 | 22 | 6 | 4 | 0 | 12 |
+| erasures arrive | etcd | 0.30 |  |  |  |  |  | 0.1 | 0 | 0 | 54 | 10 | 4 | 0 | 32 |
+| until 90% | serve | 3.89 | 32 | 0 | 0 | 0 | 68 | 0.0 | 33 | 38 | 9 | 17 | 0 | 1 | 3 |
+| until 90% | store | 3.91 | 12 | 0 | 0 | 0 | 87 | 2.3 | 57 | 5 | 20 | 1 | 8 | 2 | 7 |
+| until 90% | log | 0.13 | 4 | 0 | 0 | 0 | 96 | 0.0 | 40 | 0 | 30 | 3 | 9 | 9 | 8 |
+| until 90% | coordinator | 0.44 | 10 | 0 | 1 | 0 | 88 | 0.9 | 51 | 0 | 26 | 1 | 4 | 4 | 13 |
+| until 90% | etcd | 0.22 |  |  |  |  |  | 0.1 | 0 | 0 | 54 | 6 | 5 | 4 | 31 |
+
+| The machine, a second | Idle core-s | Core-s stolen by the host | Disk busy, s | MB written | MB read |
+| --- | --- | --- | --- | --- | --- |
+| calm | 24.05 | 0.25 | 0.14 | 21.18 | 0.24 |
+| erasures arrive | 21.86 | 0.65 | 0.20 | 22.70 | 0.07 |
+| until 90% | 20.39 | 0.26 | 0.70 | 227.28 | 3.29 |
+
+| Request | p50, ms | p99, ms |
+| --- | --- | --- |
+| search, calm | 12.49 | 20.55 |
+| search, burst | 12.49 | 21.81 |
+| write, calm | 24 | 45 |
+| write, burst | 29 | 99 |
+| erasure, until blocked | 46 | 78 |
+
+The tail is gone: rebuilds now come first, and all nodes end within one reading. No loop waits for a core, a lock or the disk. The 28 s after the
+last erasure are the rebuilds and then the purge, on 4 of the stores' 24 possible cores.
+
+### The reference on the older processor (414e7628)
+
+This is the kind of machine of the first table. **The run took 89 s, and 940 CPU-s:** 4,323 searches a CPU-second. A search took 100 µs, and the
+burst 353 CPU-s. **It was not valid,** since the p99 of its worst 10 s was 219 ms.
+
+| Seconds from the first erasure | Half of the work | 90% | 99% | Half of the nodes | 90% | The last |
+| --- | --- | --- | --- | --- | --- | --- |
+| block | 31 | 55 | 61 | 61 | 61 | 61 |
+| purge | 79 | 85 | 87 | 85 | 87 | 87 |
+| certify | 87 | 89 | 89 | 89 | 89 | 89 |
+| rebuild | 67 | 77 | 83 | 79 | 83 | 83 |
+
+| Phase | Processes | Cores | Loop runs, % | Waits for a core | For a lock | In the kernel | For a message | Threads on disk |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| calm | serve | 5.21 | 43 | 0 | 0 | 0 | 57 | 0.0 |
+| calm | store | 1.00 | 3 | 0 | 0 | 0 | 97 | 0.0 |
+| calm | log | 0.03 | 1 | 0 | 0 | 0 | 99 | 0.0 |
+| calm | coordinator | 0.05 | 2 | 0 | 0 | 0 | 98 | 0.0 |
+| calm | etcd | 0.10 |  |  |  |  |  | 0.0 |
+| erasures arrive | serve | 6.89 | 57 | 0 | 0 | 0 | 43 | 0.0 |
+| erasures arrive | store | 1.82 | 6 | 0 | 0 | 0 | 93 | 0.2 |
+| erasures arrive | log | 0.38 | 11 | 0 | 0 | 0 | 89 | 0.0 |
+| erasures arrive | coordinator | 0.14 | 4 | 0 | 0 | 0 | 95 | 0.0 |
+| erasures arrive | etcd | 0.31 |  |  |  |  |  | 0.0 |
+| until 90% | serve | 6.33 | 53 | 0 | 0 | 0 | 47 | 0.0 |
+| until 90% | store | 4.82 | 15 | 0 | 0 | 0 | 84 | 1.2 |
+| until 90% | log | 0.14 | 4 | 0 | 0 | 0 | 96 | 0.0 |
+| until 90% | coordinator | 0.51 | 13 | 0 | 1 | 0 | 86 | 0.0 |
+| until 90% | etcd | 0.21 |  |  |  |  |  | 0.1 |
+
+| The machine, a second | Idle core-s | Core-s stolen by the host | Disk busy, s | MB written | MB read |
+| --- | --- | --- | --- | --- | --- |
+| calm | 22.16 | 0.04 | 0.13 | 21.10 | 0.03 |
+| erasures arrive | 18.07 | 0.36 | 0.23 | 23.39 | 0.09 |
+| until 90% | 16.02 | 0.31 | 0.54 | 227.81 | 3.04 |
+
+| Request | p50, ms | p99, ms |
+| --- | --- | --- |
+| search, calm | 14.22 | 41.64 |
+| search, burst | 14.94 | 41.23 |
+| write, calm | 25 | 47 |
+| write, burst | 34 | 94 |
+| erasure, until blocked | 50 | 85 |
+
+| Other runs on that machine | Searches a CPU-second | A search, µs | Burst, CPU-s | Of that, serving | Worst p99, ms | Cores stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| The run above | 4,323 | 100 | 353 | 134 | 219 | 0.0 to 0.4 |
+| Under `perf` on all cores | 3,607 | 119 | 495 | 199 | 769 | 0.1 to 3.3 |
+| With TLS; 8.5% of searches failed | 3,151 | 238 | | | 2,142 | 0.7 to 8.0 |
+
+The alternating runs, of 24e441e4 on another machine, were all valid. Whether the machine or the commits since then make the difference is not
+known: a run of 24e441e4 here was ended before it had a result. The run with TLS was overloaded before the first erasure, so it does not tell what TLS costs. With no more than a quarter of the cores stolen, three
+nodes gave out at this rate, so no higher one was tried.
+
+### The help desk on the older processor (5bb2e0ca)
+
+`--profile helpdesk`, with the snapshots on a second disk. **The run was valid, and took 89 s and 760 CPU-s:** 356 searches a CPU-second. A search
+took 901 µs, a write 12.7 ms, and the burst 127 CPU-s. Its limit is about 135 CPU-s: 270,000 searches at 150 µs for the index and the network,
+27,000 writes at 3 ms, and the burst.
+
+| Seconds from the first erasure | Half of the work | 90% | 99% | Half of the nodes | 90% | The last |
+| --- | --- | --- | --- | --- | --- | --- |
+| block | 31 | 55 | 61 | 61 | 61 | 61 |
+| purge | 69 | 79 | 81 | 81 | 81 | 81 |
+| certify | 89 | 89 | 89 | 89 | 89 | 89 |
+
+| Phase | Processes | Cores | Loop runs, % | Waits for a core | For a lock | In the kernel | For a message | Threads on disk | CPU: Python, % | CPU: own C, % | CPU: libraries, % | CPU: network, % | CPU: files, % | CPU: page faults, % | CPU: other kernel, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| calm | serve | 3.28 | 27 | 0 | 0 | 0 | 73 | 0.0 | 48 | 25 | 13 | 9 | 1 | 0 | 4 |
+| calm | store | 3.42 | 12 | 0 | 0 | 0 | 88 | 0.8 | 63 | 3 | 17 | 3 | 7 | 0 | 6 |
+| calm | log | 0.04 | 1 | 0 | 0 | 0 | 99 | 0.0 | 65 | 0 | 22 | 4 | 0 | 0 | 9 |
+| calm | coordinator | 0.07 | 2 | 0 | 0 | 0 | 98 | 0.0 | 45 | 0 | 27 | 12 | 6 | 0 | 10 |
+| calm | etcd | 0.12 |  |  |  |  |  | 0.0 | 0 | 0 | 68 | 5 | 0 | 0 | 26 |
+| erasures arrive | serve | 3.19 | 27 | 0 | 0 | 0 | 73 | 0.0 | 48 | 25 | 14 | 8 | 1 | 0 | 4 |
+| erasures arrive | store | 3.92 | 13 | 0 | 0 | 0 | 86 | 1.2 | 63 | 4 | 16 | 3 | 7 | 0 | 6 |
+| erasures arrive | log | 0.33 | 9 | 0 | 0 | 0 | 90 | 0.1 | 55 | 0 | 23 | 7 | 4 | 0 | 11 |
+| erasures arrive | coordinator | 0.15 | 5 | 0 | 0 | 0 | 95 | 0.0 | 54 | 0 | 27 | 4 | 3 | 0 | 11 |
+| erasures arrive | etcd | 0.29 |  |  |  |  |  | 0.1 | 0 | 0 | 54 | 11 | 4 | 0 | 31 |
+| until 90% | serve | 2.79 | 23 | 0 | 0 | 0 | 77 | 0.0 | 46 | 26 | 14 | 8 | 1 | 1 | 4 |
+| until 90% | store | 5.42 | 15 | 0 | 0 | 0 | 85 | 3.1 | 52 | 10 | 16 | 2 | 11 | 1 | 8 |
+| until 90% | log | 0.12 | 4 | 0 | 0 | 0 | 96 | 0.1 | 39 | 0 | 29 | 5 | 8 | 9 | 9 |
+| until 90% | coordinator | 0.89 | 18 | 0 | 3 | 0 | 79 | 0.2 | 49 | 0 | 22 | 1 | 5 | 1 | 22 |
+| until 90% | etcd | 0.18 |  |  |  |  |  | 0.1 | 0 | 0 | 60 | 8 | 5 | 2 | 25 |
+
+| The machine, a second | Idle core-s | Core-s stolen by the host | Disk busy, s | MB written | MB read |
+| --- | --- | --- | --- | --- | --- |
+| calm | 22.57 | 0.09 | 0.45 | 50.44 | 0.17 |
+| erasures arrive | 21.27 | 0.18 | 0.52 | 69.93 | 0.60 |
+| until 90% | 20.10 | 0.13 | 0.73 | 180.10 | 5.39 |
+
+| Store | CPU-s until 90% | Waited for a core, s | CPU-s in the last 1 s | Waited | On disk |
+| --- | --- | --- | --- | --- | --- |
+| median | 15.1 | 0.1 | 0.1 | 0.0 | 0.0 |
+| node 2, store1 | 35.1 | 0.2 | 0.2 | 0.0 | 0.0 |
+| node 3, store2 | 24.9 | 0.1 | 0.2 | 0.0 | 0.0 |
+| node 1, store6 | 16.5 | 0.1 | 0.1 | 0.0 | 0.0 |
+
+| Request | p50, ms | p99, ms |
+| --- | --- | --- |
+| search, calm | 6.543 | 28.25 |
+| search, burst | 9.455 | 27.97 |
+| write, calm | 49 | 773 |
+| write, burst | 72 | 1621 |
+| erasure, until blocked | 42 | 76 |
+
+Two earlier runs left 918 and 1,255 writes unacknowledged. We suspected the fence, the scheduler and the recovery log in turn, and all were wrong:
+the machine's one disk was nearly full. The benchmark now names the cause.
+
+### Slow buckets on the older processor (5bb2e0ca)
+
+`python benchmarks/bucket.py --nodes N --seconds 15`, with two places that take 15 ms to read and 30 to write. No call failed.
+
+| p50; p99, ms | Three nodes: write | Erasure | Seven nodes: write | Erasure |
+| --- | --- | --- | --- | --- |
+| 40 writes, or 50 erasures, a second | 64; 96 | 74; 112 | 69; 105 | 73; 111 |
+| 120 writes and 50 erasures | 70; 101 | 78; 110 | **185; 583** | **209; 481** |
+| The same, and the recorder's node is killed | 76; 909 | 84; 799 | 102; 556 | 101; 278 |
+| The same, and it is frozen | 83; 597 | 87; 495 | 88; 840 | 93; 495 |
+| 40 writes, 10 deletions and 10 erasures, with the home away | 84; 216 | 80; 210 | 76; 147 | 71; 115 |
+
+The home got up to 59 PUTs a second, and up to 75 during a failover. Why seven nodes were slow in the one phase, and not in the next two, is not known.
+
+## What stands in the way
+
+The runs take 1.5 times the least wall time, and 4 to 6 times the least CPU time. The nodes compute, and do not wait for each other.
+
+- **The scan is bound by memory.** At full size it takes 47 to 56 µs on the older processor and 31 on the newer, where a warm core needs 22. So the
+  halving that small runs showed became about a seventh. Only fewer bytes for each search would cut it: shorter codes, or one pass over a list for all
+  of a batch's searches in that tenant.
+- **Python and its libraries still take 35 to 45 µs of a search,** mostly once for each batch. The help desk has under three searches in a round.
+- **Searches grow dearer while erasures arrive.** The serving processes rose from 5.2 to 6.9 cores before any purge, and the shares of their CPU
+  time's uses stayed the same. That cost 28 to 43 CPU-s in the alternating runs, and 134 above. Shared caches are the guess; these machines have no counters for them.
+- **The serving processes have little slack at this rate.** The twelve are then busy for 57 to 63% of their time on average, and a few stolen cores make queues of
+  hundreds of milliseconds while half of the machine is idle.
+- **A hot record's writes queue.** The help desk's write p99 was 0.8 s when calm and 1.6 s in the burst, and its busiest store used 35 CPU-s against a median of 15.
+- **A write's cost is flat Python** ([the profile](write-cuts.md)), and takes as many cores on the help desk as its searches do.
