@@ -28,6 +28,8 @@ def names_in(kind: inspect.Type, path: str) -> Iterator[str]:
                 inner = f"{path}[{place}:{field.encode_name}]" if is_array else f"{path}.{field.encode_name}"
                 yield inner
                 yield from names_in(field.type, inner)
+        case inspect.Metadata():
+            yield from names_in(kind.type, path)
         case inspect.EnumType():
             yield from (f"{path}={member.value}" for member in kind.cls)
         case inspect.LiteralType():

@@ -16,7 +16,6 @@ from efface.base.environment import Environment, Reboot
 from efface.base.era import Era
 from efface.base.net.rpc import Address
 from efface.base.notices import Notices
-from efface.base.versions import SPOKEN
 from efface.bundle.stores.objects import ObjectStore
 from efface.cluster.control import follower
 from efface.cluster.control.calls import Follow
@@ -103,7 +102,7 @@ class Machine:
         self.has_rotted = False  # a flipped bit may lie unnoticed long after the cluster looks whole
         self.skew_ms, self.era = 0, Era()
         self.mounts: dict[str, ObjectStore] = {}  # what it finds in a place where the others find the shared store
-        self.speaks = SPOKEN
+        self.speaks = world.shape.speaks
         self.running = self.gone = False
         self.frozen = 0  # pauses of the whole machine
         self.holds = 0  # faults that keep it down

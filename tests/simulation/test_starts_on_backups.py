@@ -84,8 +84,7 @@ async def test_a_copy_needs_the_word_which_certificates_list_and_which_covers_no
     assert await backups.trust(Bundle.of(shop.world.config, shop.bundle)) and await serves(shop)
 
 
-@patch("tests.simulation.machine.SPOKEN", Versions(5, 5))
-@simulated()
+@simulated(speaks=Versions(5, 5))
 async def test_during_an_upgrade_too_the_word_is_logged_before_any_start(shop):
     need(shop.world.etcd.state.version < c.BundleAdopted.since, "a cluster of an earlier version")
     stop_all(shop)

@@ -138,4 +138,4 @@ async def test_a_node_that_takes_back_its_stop_keeps_its_version_and_release(cli
     await asyncio.sleep(20)
     node = service.state.nodes["n2"]
     assert [one.boot for one in restarts] == [env.boot]
-    assert (node.stopping, node.speaks, node.release) == (False, env.speaks.newest, release())
+    assert (node.stopping, node.speaks, node.release) == (False, env.speaks.oldest, release())

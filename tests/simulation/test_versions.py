@@ -1,26 +1,21 @@
-"""A made-up later version is rolled out node by node, and what it adds starts only when all have it."""
+"""This release is rolled out over the one before it, and what its version adds begins only when that is finished.
 
-from functools import partial
+One code runs under both numbers here. tests/upgrade/test_rolling.py runs the real earlier release.
+"""
 
 import pytest
 
-from efface.base.errors import Unavailable
+from efface.base.errors import Refused
 from efface.base.net.rpc import Address
-from efface.base.tasks import insist
-from efface.base.versions import SPOKEN, Versions
+from efface.base.versions import SPOKEN
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Propose
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import scenario, write
 from tests.simulation.settling import unwhole
+from tests.simulation.world import PREVIOUS
 
-LATER = Versions(SPOKEN.oldest, SPOKEN.newest + 1)
-
-
-@pytest.fixture(autouse=True)
-def a_command_that_the_later_version_adds(monkeypatch):
-    monkeypatch.setattr(c, "FORMAT", LATER.newest)
-    monkeypatch.setattr(c.AvoidShards, "since", LATER.newest)
+OLD, NEW = SPOKEN
 
 
 async def install(clients, name, speaks):
@@ -31,12 +26,8 @@ async def install(clients, name, speaks):
     await clients.world.until(lambda: unwhole(clients.world), 30)
 
 
-async def use_the_feature(world):
-    await (
-        world.machines["n1"]
-        .ends[Address("n1", "coordinator")]
-        .call(Address("n1", "log"), Propose([c.AvoidShards(())]), 5)
-    )
+async def propose(world, command):
+    await world.machines["n1"].ends[Address("n1", "coordinator")].call(Address("n1", "log"), Propose([command]), 5)
 
 
 def formats(world):
@@ -44,26 +35,17 @@ def formats(world):
 
 
 @scenario()
-async def test_a_feature_waits_for_the_last_node_and_the_others_can_go_back_until_then(clients):
+async def test_a_new_cluster_has_the_new_version_from_its_first_entry(clients):
+    assert clients.world.etcd.state.version == NEW and formats(clients.world) == {NEW}
+
+
+@scenario(speaks=PREVIOUS)
+async def test_a_command_of_the_new_version_is_refused_and_any_node_can_go_back(clients):
     world = clients.world
-    for name, speaks in ("n1", LATER), ("n2", LATER), ("n2", SPOKEN), ("n3", LATER):
+    for name, speaks in ("n1", SPOKEN), ("n2", SPOKEN), ("n3", SPOKEN), ("n2", PREVIOUS):
         await install(clients, name, speaks)
-        with pytest.raises(Unavailable, match="yet to be upgraded"):
-            await use_the_feature(world)
-        assert formats(world) == {SPOKEN.newest}
-    await install(clients, "n2", LATER)
-    await insist(partial(use_the_feature, world))
-    assert world.etcd.state.version == LATER.newest and LATER.newest in formats(world)
-
-
-@scenario(nodes=5)
-async def test_a_node_that_is_away_holds_the_version_back_until_it_is_removed(clients):
-    world = clients.world
-    for name in "n1", "n2", "n3", "n4":
-        await install(clients, name, LATER)
-    world.machines["n5"].gone, world.machines["n5"].holds = True, 1
-    world.machines["n5"].kill()
-    await write(clients)
-    assert world.etcd.state.version == SPOKEN.newest
-    await insist(partial(clients.read, "remove_node", id="n5"))
-    await world.until(lambda: world.etcd.state.version != LATER.newest, 30)
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(Refused, match="finish-upgrade") as refusal:
+            patch.setattr(c.AvoidShards, "since", NEW)
+            await propose(world, c.AvoidShards(()))
+        assert (refusal.value.status, refusal.value.code) == (409, "not_upgraded")
+        assert world.etcd.state.version == OLD and formats(world) == {OLD}

@@ -21,6 +21,7 @@ from efface.base.config.voters import voter_count
 from efface.base.digests import Digests
 from efface.base.era import Era
 from efface.base.errors import Unavailable
+from efface.base.versions import SPOKEN, Versions
 from efface.server.service import NodeService
 from tests.simulation.archive import SlowStore, hasten_glances, watch_dealings
 from tests.simulation.etcd import Etcd
@@ -32,6 +33,7 @@ from tests.simulation.presence import SimulatedPresence
 
 TOKEN = b"admin"
 CLIENT_S = 20.0
+PREVIOUS = Versions(SPOKEN.oldest, SPOKEN.oldest)  # this code stands in for the release before it
 
 
 @dataclass(frozen=True)
@@ -58,6 +60,7 @@ class Shape:
     spread_at_chunks: int = 8_000_000
     latency_s: float = 0.001
     disk_s: float = 0.002
+    speaks: Versions = SPOKEN  # of the release that is installed on each machine at first
     shrunk: tuple[str, ...] = ()  # see shrinking.py
 
 

@@ -1,12 +1,14 @@
-"""Which versions this release speaks. One number covers the calls between nodes and the entries of the control log.
+"""Which versions this release speaks. One number covers calls between nodes, the control log and all stored formats.
 
-Two nodes talk if they have a version in common. The cluster's own version is the newest that all its nodes have
-announced in the log (`ClusterState.version`), and whatever a version adds waits for that. So a release that keeps its
-predecessor's version here can be rolled out node by node, and rolled back until the last node has it.
+Two nodes talk if they have a version in common. They all keep to the cluster's version (`ClusterState.version`), which
+rises only when the operator finishes an upgrade. So a release can be rolled out node by node over its predecessor, and
+rolled back until then. docs/internals/versions.md says how to add something to a version.
 """
 
 from functools import cache
 from typing import NamedTuple
+
+from msgspec import Meta
 
 
 class Versions(NamedTuple):
@@ -20,7 +22,15 @@ class Versions(NamedTuple):
         return f"version {self.newest}" if self.oldest == self.newest else f"versions {self.oldest} to {self.newest}"
 
 
-SPOKEN = Versions(6, 6)
+SPOKEN = Versions(6, 7)
+
+
+def since(version: int, *, is_hint: bool = False) -> Meta:
+    """Marks a field that a version adds, as in `Annotated[int, since(7)] = 0`. Earlier nodes drop it without a word.
+
+    So it keeps its default until the cluster has that version, unless it is a hint, whose loss does no harm.
+    """
+    return Meta(extra={"since": version, "is_hint": is_hint})
 
 
 @cache

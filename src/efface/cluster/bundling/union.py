@@ -48,4 +48,5 @@ async def united(
         map(c.decode, [*unplaced]),
     ]:
         for entry in rescued(forked):
-            yield passed([c.encode(c.Entry(c.FORMAT, position + 1, link, entry.at_ms, 0, entry.commands))])
+            version = c.format_of(entry.commands)
+            yield passed([c.encode(c.Entry(version, position + 1, link, entry.at_ms, 0, entry.commands))])

@@ -3,8 +3,11 @@
 from msgspec import Struct
 
 from efface.base.era import Era
+from efface.base.errors import Refused
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Node, majority
+
+LAST_FULL_STOP = 6  # every node stopped for each upgrade up to this version
 
 
 class Membership(Struct):
@@ -49,11 +52,20 @@ class Membership(Struct):
     def may_hold_key(self, name: str) -> bool:
         return self.usable(name) or (name in self.nodes and self.nodes[name].has_lease)
 
+    def require_version(self, version: int, feature: str) -> None:
+        """Refuses a request for something that this version adds, such as "a legal hold", until the cluster has it."""
+        if self.version < version:
+            raise Refused(
+                409,
+                "not_upgraded",
+                f"{feature} needs version {version} of the cluster, which has version {self.version}:"
+                " upgrade every node, and then run `efface cluster finish-upgrade`",
+            )
+
     def count_members(self) -> None:
         self.size = len(self.members)
         spoken = [node.speaks for node in self.nodes.values() if node.started and node.state != "removed"] or [1]
-        # Every node stops for each upgrade up to version 6, so the first to start again speaks for all.
-        self.version = max(self.version, min(spoken), min(max(spoken), 6))
+        self.version = max(self.version, min(max(spoken), LAST_FULL_STOP))  # the first to start spoke for all
 
     def rotate_key(self, command: c.RotateKey) -> None:
         """One node at a time, since each does without its replicas for a while."""

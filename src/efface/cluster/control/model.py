@@ -40,7 +40,7 @@ class Node(Struct):
     stopping: bool = False  # it has handed over its shards, until its next start
     replaced_at: int = 0  # the position at which it last came back with an empty or an old disk
     stray_key: bool = False  # its key also opens the disk before that, so its word counts for nothing until revoked
-    speaks: int = 1  # the newest version that it ran at its latest start
+    speaks: int = 1  # as in its latest `Restarted`
     worn_incarnation: int = 0  # the latest whose key the operator has asked to be rotated
     derives_keys: bool = False  # its replicas are sealed under keys derived from its own, and can be revoked singly
     kept: dict[int, int] = {}  # by shard: the earlier incarnation whose key and folder that replica still has

@@ -9,10 +9,10 @@ ever comes before it, and no proposal of a primary comes after the entry that en
 import asyncio
 import logging
 from collections import OrderedDict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
-from efface.base.errors import Internal, Overloaded, Refused
+from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.tasks import now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.callers import withdrawn
@@ -37,6 +37,11 @@ class Proposal(NamedTuple):
     term: Term | None = None
     sender: str | None = None  # the node that has forwarded it
 
+    @property
+    def room(self) -> int:
+        """A change of version shares no entry, so that it and each start are checked against all that precedes them."""
+        return PROPOSAL_BYTES if self.commands and type(self.commands[0]) is c.SetVersion else self.size
+
 
 def checked_size(commands: list[c.Command]) -> int:
     if (size := len(c.encode(commands))) > PROPOSAL_BYTES:
@@ -48,8 +53,13 @@ def checked_size(commands: list[c.Command]) -> int:
 
 
 class Proposals:
-    def __init__(self, is_over: Callable[[Term], bool], is_withdrawn: Callable[[str], bool]) -> None:
-        self._is_over, self._is_withdrawn = is_over, is_withdrawn
+    def __init__(
+        self,
+        is_over: Callable[[Term], bool],
+        is_withdrawn: Callable[[str], bool],
+        objection: Callable[[Sequence[c.Command]], Refused | Unavailable | None],
+    ) -> None:
+        self._is_over, self._is_withdrawn, self._objection = is_over, is_withdrawn, objection
         self._queue: deque[Proposal] = deque()
         self._landed: OrderedDict[int, tuple[int, float]] = OrderedDict()  # by id: where, and when that was learnt
 
@@ -83,10 +93,10 @@ class Proposals:
     def next_batch(self) -> list[Proposal]:
         batch: list[Proposal] = []
         size = 0
-        while self._queue and (not batch or size + self._queue[0].size <= ENTRY_BYTES):
+        while self._queue and (not batch or size + self._queue[0].room <= ENTRY_BYTES):
             for proposal in self.still_due([self._queue.popleft()]):
                 batch.append(proposal)
-                size += proposal.size
+                size += proposal.room
         return batch
 
     def still_due(self, batch: Iterable[Proposal]) -> list[Proposal]:
@@ -101,6 +111,8 @@ class Proposals:
                 proposal.position.set_result(landed[0])
             elif (term := proposal.term) and self._is_over(term):
                 proposal.position.set_exception(Refused(409, "conflict", f"shard {term.shard} has a newer primary"))
+            elif objection := self._objection(proposal.commands):
+                proposal.position.set_exception(objection)
             elif now_s() < proposal.deadline_s:
                 due.append(proposal)
         return due

@@ -30,6 +30,8 @@ def rescued(forked: Iterable[c.Entry]) -> Iterator[c.Entry]:
                 commands.append(replace(command, seen=min(command.seen, before)))
             elif isinstance(command, c.LogSubjects | c.LogReached):
                 commands.append(replace(command, is_rescued=True))
+            elif isinstance(command, c.SetVersion):  # files may have its formats, and later commands may need it
+                commands.append(c.SetVersion(command.version))
             elif isinstance(command, c.Irrevocable):
                 commands.append(command)
         if commands:

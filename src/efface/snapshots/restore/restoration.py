@@ -452,7 +452,8 @@ def _extend_log(log_file: BinaryIO, found: Survey, founding: list[c.Command]) ->
     raw, first = found.remains.last_entry, found.remains.state.position + 1
     entries: list[list[c.Command]] = [[command] for command in found.unlogged]
     for position, commands in enumerate([*entries, founding], first):
-        raw = c.encode(c.Entry(c.FORMAT, position, c.link_of(raw), time.time_ns() // 1_000_000, 0, commands))
+        version = c.format_of(commands)  # a restore keeps the cluster's version, and so the way back
+        raw = c.encode(c.Entry(version, position, c.link_of(raw), time.time_ns() // 1_000_000, 0, commands))
         seed.write_page(log_file, [raw])
 
 

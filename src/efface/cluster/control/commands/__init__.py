@@ -6,6 +6,8 @@ any other.
 """
 
 # ruff: noqa: F403
+from collections.abc import Iterable
+
 import msgspec
 from msgspec import Struct
 
@@ -24,7 +26,7 @@ from efface.cluster.control.commands.snapshots import *
 from efface.cluster.control.commands.tenants import *
 from efface.cluster.control.commands.upgrade import *
 
-FORMAT = SPOKEN.newest  # an entry's format is the cluster's version when it was written
+FORMAT = SPOKEN.newest  # the newest that this release reads
 
 Command = (
     tenants.TenantCommand
@@ -47,6 +49,7 @@ Irrevocable = (
     | erasures.SetCustodian
     | erasures.ListLives
     | erasures.LogLowered
+    | nodes.SetVersion
 )
 
 
@@ -58,6 +61,13 @@ class Entry(Struct, array_like=True, frozen=True, omit_defaults=True):
     author: int  # the appender's boot, so that no two nodes write the same bytes
     commands: list[Command]
     proposals: tuple[int, ...] = ()  # the ids of those that the commands came in
+
+
+def format_of(commands: Iterable[Command], version: int = SPOKEN.oldest) -> int:
+    """Of an entry: the cluster's version, or a later one if nodes of that one could not read it."""
+    return max(
+        [version, *(each.version if type(each) is nodes.SetVersion else each.needed_version for each in commands)]
+    )
 
 
 encode = msgspec.msgpack.Encoder().encode

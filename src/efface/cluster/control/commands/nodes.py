@@ -1,9 +1,10 @@
 """Commands by which nodes join, restart, stay away and leave."""
 
 # ruff: noqa: RUF012  # msgspec copies an empty default for each instance
-from typing import Literal
+from typing import Annotated, ClassVar, Literal
 
 from efface.base.config.settings import Admission, Authority, Member
+from efface.base.versions import since
 from efface.cluster.control.commands.base import Base
 
 
@@ -19,7 +20,7 @@ class Restarted(Base):
     boot: int
     old_disk: bool
     stray_key: bool = False  # the disk that it had before is elsewhere, and its key opens that one too
-    speaks: int = 1  # the newest version that it runs
+    speaks: int = 1  # a node of version 6 takes the least of these for the cluster's version
     unvouched: bool = False  # it starts with a bare majority, so nobody can say that its disk is current
     is_blank: bool = False  # its disk is another, or its folder of replicas is gone, so what it `lacks` is lost
     lacks: tuple[int, ...] = ()  # the shards of which it has no file
@@ -28,6 +29,16 @@ class Restarted(Base):
     trusted: bool = False  # on the operator's word, so the writes that only newer disks had are lost
     proven_through: int = 0  # if trusted: a position up to which every erasure has all its receipts
     release: str = ""
+    can_speak: Annotated[int, since(7, is_hint=True)] = 0  # the newest version that its release has
+
+
+class SetVersion(Base):
+    """From here on the nodes use what this version adds, and no earlier release can run."""
+
+    since: ClassVar[int] = 7
+    version: int
+    boots: dict[str, int] | None = None  # it is appended only while these are all the nodes, and their latest starts
+    by: str = ""
 
 
 class Stopping(Base):
@@ -158,6 +169,7 @@ class RotateKey(Base):
 NodeCommand = (
     Found
     | Restarted
+    | SetVersion
     | Stopping
     | Away
     | Waited
