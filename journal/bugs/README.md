@@ -428,6 +428,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [With TLS off, another local user could relay the nodes' handshake](handshake_relayed_without_tls.md)
 - [A node that had missed a removal served the removed node](lagging_node_accepts_removed_node.md)
 - [A lone node that had admitted two gave no certificate](lone_node_gives_no_certificate.md)
+- [A cut-off node read only the mirrors that it knew](missed_change_of_mirrors.md)
 - [A recovery by URL answered any node's challenge](recovery_by_url_checks_no_node.md)
 - [Any writer of an outside etcd could append an admin token](removed_node_appends_to_outside_etcd.md)
 - [A removed node kept the connections to etcd that it had open](removed_node_keeps_etcd_connection.md)

@@ -13,6 +13,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt
 from efface.bundle.recovery_log.gate import GATE
 from efface.cluster.bundling.revocations import IsRevoked
+from efface.cluster.control.mirrors import Mirrors
 from efface.cluster.recording.collector import Collector
 from efface.cluster.recording.mirrors import MirrorKeeper
 from tests.simulation import archive_faults
@@ -352,6 +353,40 @@ async def test_a_node_with_no_majority_finds_a_revocation_that_only_the_mirror_h
     assert await is_revoked(world, token.id)
     with place_away(world, FOLDER), pytest.raises(Unavailable, match="cannot tell"):
         await is_revoked(world, "another")
+
+
+@pytest.mark.parametrize("before", ["", BUCKET])
+def test_a_node_that_has_missed_a_change_of_mirrors_finds_a_revocation_that_only_the_new_one_has(before):
+    @simulated(bundle_mirrors=before)
+    async def script(shop):
+        world = shop.world
+        await joined(shop)
+        token = await shop.ask("create_token", s.NewToken("read"))
+        await asyncio.sleep(5)
+        world.machines["n3"].kill(power=True)
+        world.stores[FOLDER] = SlowStore(FOLDER, world.random)
+        await shop.ask("put_settings", {"bundle_mirrors": FOLDER})
+        assert await within(PATIENCE_S, lambda: [*world.etcd.state.bundle.mirrors.read.values()] == [FOLDER])
+        await asyncio.sleep(5)
+        with place_away(world, shop.bundle.place):
+            await shop.ask("revoke_token", id=token.id)
+            shop.lose("n1", "n2")
+        with place_away(world, FOLDER):
+            world.machines["n3"].start()
+            await asyncio.sleep(5)
+            with pytest.raises(Unavailable, match="cannot tell"):
+                await is_revoked(world, token.id)
+        assert await is_revoked(world, token.id)
+        assert not await is_revoked(world, "another")
+
+    script()
+
+
+def test_an_old_copy_of_a_mirror_does_not_stand_for_the_one_that_is_joining_in_its_place():
+    both = {"3-old": FOLDER, "12-new": FOLDER}
+    assert Mirrors({"12-new": FOLDER}, both).has_joined_again("3-old", "12-new")
+    assert not Mirrors({"3-old": FOLDER}, both).has_joined_again("12-new", "3-old")
+    assert not Mirrors({"3-old": FOLDER}, both).has_joined_again("3-old", "12-new")
 
 
 async def is_revoked(world, token_id):

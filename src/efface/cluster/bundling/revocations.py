@@ -8,8 +8,9 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Callable
+from copy import copy
 from functools import cache
-from itertools import starmap
+from itertools import chain, starmap
 
 from efface.base.config.settings import Member
 from efface.base.environment import Environment
@@ -25,6 +26,7 @@ from efface.bundle.succession import ABANDONMENT, LOOK_LASTS_S, POSITION, follow
 from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
+from efface.cluster.control.mirrors import Mirrors
 
 PATIENCE_S = 3.0
 GLANCE_S = 0.3  # for another node's call, which must not fail for a bundle that hangs
@@ -60,6 +62,7 @@ class Revocations:
         self._revoked: set[str] = set()  # by entries that this node's log lacked
         self._withdrawn: set[str] = set()
         self._joined: dict[str, Member] = {}
+        self._mirror_changes: list[tuple[int, bytes, c.SetMirrors]] = []  # each with its entry's position and link
         self._read: tuple[str, int] = ("", 0)  # a bundle's origin, and how far it has been read
         self._asked = self._answered = 0  # counts of questions
         self._is_known, self._known_at_s = False, -math.inf
@@ -115,33 +118,43 @@ class Revocations:
                 bundle, tail = await follow_moves(first, self._open_store, only_reads=True)
                 if tail is None or tail.origin != known.origin or tail.is_incoming:
                     return not known.shared
-                tail = await whole_tail(bundle, await self._runs_in_mirrors(bundle), known.generation)
-                after = max(known.holds, self._read[1] if self._read[0] == tail.origin else 0)
-                async for page in bundle.pages(tail, after):
-                    self._note(page)
-                    self._read = tail.origin, (after := after + len(page))
+                while True:  # the tail names a mirror before anything is written to it
+                    found = await self._runs_in_mirrors(bundle, mirrors := self._mirrors())
+                    tail = await whole_tail(bundle, chain.from_iterable(found), known.generation)
+                    after = max(known.holds, self._read[1] if self._read[0] == tail.origin else 0)
+                    async for page in bundle.pages(tail, after):
+                        self._note(page)
+                        self._read = tail.origin, (after := after + len(page))
+                    if self._mirrors() == mirrors:
+                        break
         except (ArchiveError, TimeoutError):
             return not known.shared
-        return tail.position >= noted
+        return tail.position >= noted if len(found) >= mirrors.reads_needed else not known.shared
 
-    async def _runs_in_mirrors(self, bundle: Bundle) -> list[Run]:
-        """Raises unless it has read enough."""
+    def _mirrors(self) -> Mirrors:
+        """With the changes that this node has missed. One that seems void may follow a claim or a fork."""
+        mirrors = copy(self._log.state.bundle.mirrors)
+        for position, link, change in self._mirror_changes:
+            if self._log.local_log.link(position) != link or position > self._log.state.position:
+                mirrors.apply(change, position)
+                if mirrors.changed_at != position:
+                    mirrors.read, mirrors.is_settled = mirrors.read | change.read, False
+        return mirrors
+
+    async def _runs_in_mirrors(self, bundle: Bundle, mirrors: Mirrors) -> list[list[Run]]:
+        """Those of each mirror that answers."""
 
         async def runs_in(mark: str, place: str) -> list[Run] | None:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(NOTES_S):
                     found = await control_runs([mirror := bundle.at(self._open_store(place))])
                     seen = (await gate.read(mirror)).gate
-                    # This node has applied the entry of the new mark, and so all that the old one acknowledged before.
-                    has_joined_again = seen and mirrors.written.get(seen.mirror) == place
-                    return found.runs if seen and (seen.mirror == mark or has_joined_again) else None
+                    # This node has the entry of the new mark, and so all that the old one acknowledged before.
+                    is_read = seen and (seen.mirror == mark or mirrors.has_joined_again(mark, seen.mirror))
+                    return found.runs if is_read else None
             return None
 
-        mirrors = self._log.state.bundle.mirrors
-        found = [runs for runs in await attempt_all(starmap(runs_in, mirrors.read.items())) if runs is not None]
-        if len(found) < mirrors.reads_needed:
-            raise ArchiveError("a mirror of the recovery bundle is away")
-        return [run for runs in found for run in runs]
+        return [runs for runs in await attempt_all(starmap(runs_in, mirrors.read.items())) if runs is not None]
 
     async def _noted_position(self) -> int:
         """How far the snapshots' place says that the log has come. The status must not need that place."""
@@ -165,3 +178,5 @@ class Revocations:
             revoked = {command.id for command in entry.commands if isinstance(command, c.RemoveToken)}
             if revoked and self._log.local_log.link(entry.position) != c.link_of(raw):
                 self._revoked |= revoked
+            for change in (each for each in entry.commands if isinstance(each, c.SetMirrors)):
+                self._mirror_changes.append((entry.position, c.link_of(raw), change))

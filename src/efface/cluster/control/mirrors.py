@@ -27,6 +27,11 @@ class Mirrors(Struct):
         """Of the mirrors."""
         return len(self.read) - (self.writes_needed - 1 if self.is_settled else 0)
 
+    def has_joined_again(self, mark: str, as_mark: str) -> bool:
+        """Whether its place is now written under a later mark. A mark begins with the change that it follows."""
+        before, now = mark.partition("-")[0], as_mark.partition("-")[0]
+        return self.written.get(as_mark) == self.read[mark] and int(before) < int(now)
+
     def apply(self, command: c.SetMirrors, position: int) -> None:
         if command.changed_at == self.changed_at:
             self.written, self.read, self.is_settled = command.written, command.read, command.is_settled
