@@ -10,6 +10,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from efface.base.config.settings import load
+from efface.base.errors import LaterFormat
 from efface.base.net.rpc import Call
 from efface.base.net.tcp import open_network
 from efface.node import watchdog
@@ -37,10 +38,11 @@ class Burn(Call[None]):
 
 class Crash(Call[None]):
     text: str
+    format: int = 0  # a later one, which it has met
 
 
 async def run(context: Context) -> None:
-    board, texts = mmap.mmap(context.board_fd, BOARD_BYTES), asyncio.Queue()
+    board, errors = mmap.mmap(context.board_fd, BOARD_BYTES), asyncio.Queue()
 
     def burn(call: Burn) -> None:
         until = time.process_time() + call.cpu_s
@@ -51,9 +53,12 @@ async def run(context: Context) -> None:
     network.handle(Look, lambda _: Report(os.getpid(), context.boot, board[0]))
     network.handle(Mark, lambda _: board.__setitem__(0, 1))
     network.handle(Burn, burn)
-    network.handle(Crash, lambda call: texts.put_nowait(call.text))
+    network.handle(
+        Crash,
+        lambda call: errors.put_nowait(LaterFormat(call.text, call.format) if call.format else ValueError(call.text)),
+    )
     try:
-        raise ValueError(await texts.get())
+        raise await errors.get()
     except asyncio.CancelledError:
         with (context.config.data / "stopped").open("a") as stopped:
             print(context.me.role, file=stopped)

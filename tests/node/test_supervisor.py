@@ -110,6 +110,17 @@ async def test_a_failed_store_begins_a_new_boot_under_the_same_etcd(node):
     assert "ada@" not in node.log.read_text()
 
 
+async def test_a_node_that_meets_a_later_format_exits_with_the_reason(node):
+    await node.look()
+    tree = psutil.Process(node.process.pid).children(recursive=True)
+    crash = node.network.call(Address("n1", "log"), Crash("the control log", 200), 30)
+    await asyncio.gather(crash, return_exceptions=True)
+    assert node.process.wait(60) == 1
+    await all_end(tree)
+    said = node.log.read_text()
+    assert "the control log has format version 200" in said and "install that release" in said
+
+
 async def test_a_dead_etcd_manager_comes_back_with_a_new_etcd(node):
     before, etcd = await node.look(), await node.etcd()
     etcd.parent().kill()

@@ -11,10 +11,13 @@ from typing import Any
 import uvloop
 
 from efface.base import prctl
+from efface.base.errors import LaterFormat
 from efface.base.failures import Fatal
 from efface.node import logs
 
 Main = Callable[[], Coroutine[Any, Any, None]]
+
+MET_LATER_FORMAT = os.EX_DATAERR  # a child's exit status, after which starting it again is of no use
 
 logger = logging.getLogger(__name__)
 
@@ -35,8 +38,10 @@ def fork(node: str, name: str, main: Main) -> int:
         # Not asyncio.run: after a failure it would keep the process half alive until every thread had ended.
         uvloop.new_event_loop().run_until_complete(_run_until_told(main))
         status = 0
-    except BaseException:
+    except BaseException as error:
         logger.exception("the process failed")
+        if BaseExceptionGroup("", [error]).subgroup(LaterFormat):
+            status = MET_LATER_FORMAT
     finally:
         os._exit(status)
 
