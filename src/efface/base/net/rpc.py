@@ -29,6 +29,8 @@ class Call(Struct, Generic[Reply], array_like=True):
     """A request. `class Ping(Call[int])` declares that its reply is an int. The class name is its name on the wire."""
 
     own_node_only: ClassVar[bool] = False  # refused when another node asks
+    since: ClassVar[int] = 1  # no node relies on it before the cluster has this version
+    wire_name: ClassVar[str] = ""  # of a class that has been renamed: the name that earlier releases know
 
     def may_come_from(self, node: str) -> bool:
         """A call that speaks in a node's name is taken from that node alone."""

@@ -44,13 +44,17 @@ class Codec(NamedTuple):
     reply: msgspec.msgpack.Decoder[Any]
 
 
+def name_of(kind: type[Call[Any]]) -> str:
+    return str(vars(kind).get("wire_name") or kind.__name__)
+
+
 @functools.cache
 def codec(kind: type[Call[Any]]) -> Codec:
     bases = (base for parent in kind.__mro__ for base in vars(parent).get("__orig_bases__", ()))
     replies = [get_args(base)[0] for base in bases if issubclass(get_origin(base) or base, Call) and get_args(base)]
     if not replies:
         raise TypeError(f"{kind.__name__} does not declare its reply, as in Call[int]")
-    return Codec(zlib.crc32(kind.__name__.encode()), msgspec.msgpack.Decoder(kind), msgspec.msgpack.Decoder(replies[0]))
+    return Codec(zlib.crc32(name_of(kind).encode()), msgspec.msgpack.Decoder(kind), msgspec.msgpack.Decoder(replies[0]))
 
 
 def frame(number: int, code: int, body: bytes = b"") -> bytes:
