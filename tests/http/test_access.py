@@ -60,6 +60,7 @@ BODIES = {
     "create_token": {"role": "read", "tenant": "own"},
     "take_key": {"key": "0" * 64},
     "rotate_keys": {"authority": {"public_key": "", "sealed_key": ""}, "admissions": {}},
+    "finish_upgrade": {"version": 7},
     "add_node": {"name": "n9", "host": "127.0.0.1", "port": 27000},
 }
 QUERIES = {"lineage": "?subject=u", "proof_consistency": "?first=1&second=2"}

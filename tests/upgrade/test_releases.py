@@ -8,6 +8,7 @@ import pytest
 from efface import Client
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused
+from efface.base.versions import SPOKEN
 from efface.client import NotRedacted
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
@@ -139,6 +140,7 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
     assert bool(unsealed_slots(tmp_path)) == is_early
     with sample.running(tmp_path) as group, Client(group.client_toml) as client:
         until(lambda: client.erasure(answers["waiting"]).state == "complete")
+        assert client.cluster().version == SPOKEN.newest, "there is no way back, and so nothing to finish"
         assert {"n3", "snapshots"} <= checked(client.certificate(answers["waiting"]), tmp_path).keys()
         certificates = answers["accounts"].pop("certificates")
         answers["accounts"]["audit"][:0] = await_own_rotation(group, client, release)
@@ -220,6 +222,7 @@ def test_its_snapshots_and_bundle_restore_a_cluster(tmp_path, release, answers):
         Client(group.client_toml) as client,
     ):
         until(lambda: client.erasure(answers["waiting"]).state == "complete")
+        assert client.cluster().version == SPOKEN.newest, "there is no way back, and so nothing to finish"
         assert as_far_as(answers["contents"], sample.contents(client)) == answers["contents"]
         check_certificates(client, tmp_path, answers["accounts"]["certificates"])
         if "followed" in answers:

@@ -22,6 +22,7 @@ from efface.cli.keys import publish_changes, publish_key, rotate_keys, unlock
 from efface.cli.options import confirm, connected, yes_option
 from efface.cli.output import counted, printable, remark, say
 from efface.cli.recover import recover
+from efface.cli.upgrade import finish_upgrade
 from efface.cli.uploading import RESEND_REDACTIONS
 from efface.client import Client, PartlyRefused
 from efface.client.access import read_config
@@ -38,6 +39,7 @@ cluster.add_command(rotate_keys)
 cluster.add_command(publish_key)
 cluster.add_command(unlock)
 cluster.add_command(recover)
+cluster.add_command(finish_upgrade)
 
 
 @cluster.command()

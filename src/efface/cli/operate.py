@@ -33,6 +33,8 @@ def status(client: Client, as_json: bool) -> None:
         ]
         click.echo(table(["NODE", "STATE", "URL", "ZONE", "CONTROL", "REPLICAS", "RELEASE"], rows))
         say(f"{counted(cluster.shards, 'shard')}, {'healthy' if cluster.healthy else 'not healthy'}.")
+        if cluster.version:
+            say(f"The cluster has version {cluster.version}.")
         for problem in cluster.problems + cluster.changes:
             say(f"  {problem}")
         for warning in cluster.warnings:

@@ -160,6 +160,7 @@ class Client:
     give_up_shard = _call(AsyncClient.give_up_shard)
     remove_node = _call(AsyncClient.remove_node)
     rotate_data_key = _call(AsyncClient.rotate_data_key)
+    finish_upgrade = _call(AsyncClient.finish_upgrade)
     recover = _call(AsyncClient.recover)
     create_snapshot = _call(AsyncClient.create_snapshot)
     snapshots = _call(AsyncClient.snapshots)

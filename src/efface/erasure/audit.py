@@ -130,6 +130,8 @@ def _asked(command: c.Command) -> Line | None:
             return Line(command.by, "rotate_keys", f"to {command.authority.public_key.hex()}")
         case c.RotateKey():
             return Line(command.by, "rotate_data_key", command.node)
+        case c.SetVersion() if command.by:
+            return Line(command.by, "finish_upgrade", f"to version {command.version}")
         case c.ChangeSettings():
             return Line(command.by, "change_settings", ", ".join(f"{k}={v}" for k, v in command.values.items()))
         case c.TakeSnapshot() if command.by:

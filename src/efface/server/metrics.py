@@ -16,6 +16,7 @@ STATS_S = 2.0
 
 HELP = {
     "efface_build_info": "Always 1. Its label is the release that the node runs.",
+    "efface_cluster_version": "The cluster's version, which rises when an upgrade is finished.",
     "efface_node_cpu_seconds_total": "CPU time of all the node's processes, etcd included.",
     "efface_process_cpu_seconds_total": "The same by kind of process. A process that has ended counts as `other`.",
     "efface_memory_bytes": "Resident memory of the node, with shared memory counted once.",

@@ -23,7 +23,8 @@ from efface.cluster.recovery import OUTSET_S, Recover
 from efface.erasure.calls import GetHeads
 from efface.placement.lost import GiveUpShard
 from efface.placement.overseer import GetCluster
-from efface.server.front import Front, not_found, number_in
+from efface.server.front import not_found, number_in
+from efface.server.upgrading import Upgrading
 
 NEEDS_KEY = (
     "this node reaches neither the voters nor a note in the snapshots' place, so it cannot tell whether the token has"
@@ -31,9 +32,9 @@ NEEDS_KEY = (
 )
 
 
-class Operating(Front):
+class Operating(Upgrading):
     async def cluster(self) -> s.Cluster:
-        return await self.ask_coordinator(GetCluster())
+        return await self.with_upgrade(await self.ask_coordinator(GetCluster()))
 
     async def add_node(self, grant: s.Grant, request: s.NewNode) -> s.Empty:
         member = Member(request.name, request.host, request.port, request.zone)

@@ -114,6 +114,15 @@ class CanAppend(Call[float | None]):
     """This node's clock, if a proposal that is forwarded to it is likely to be appended promptly."""
 
 
+class CanSpeak(Call[bool]):
+    """Whether this is still the node's boot, and its release has that version. One that lacks the call says nothing."""
+
+    since = 7
+
+    version: int
+    boot: int
+
+
 class Durable(Call[int]):
     """How much of the log this node has synced."""
 

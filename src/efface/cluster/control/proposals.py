@@ -57,7 +57,7 @@ class Proposals:
         self,
         is_over: Callable[[Term], bool],
         is_withdrawn: Callable[[str], bool],
-        objection: Callable[[Sequence[c.Command]], Refused | Unavailable | None],
+        objection: Callable[[Sequence[c.Command]], Unavailable | None],
     ) -> None:
         self._is_over, self._is_withdrawn, self._objection = is_over, is_withdrawn, objection
         self._queue: deque[Proposal] = deque()

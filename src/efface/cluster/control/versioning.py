@@ -5,7 +5,7 @@ They are not left to `ClusterState.apply`, since a node of the earlier version c
 
 from collections.abc import Sequence
 
-from efface.base.errors import Refused, Unavailable
+from efface.base.errors import Unavailable
 from efface.base.versions import Versions
 from efface.cluster.control import commands as c
 from efface.cluster.control.membership import Membership
@@ -16,10 +16,10 @@ def boots_of(state: Membership) -> dict[str, int]:
     return {name: node.boot for name, node in state.nodes.items() if node.started and node.state != "removed"}
 
 
-def objection(state: Membership, commands: Sequence[c.Command]) -> Refused | Unavailable | None:
+def objection(state: Membership, commands: Sequence[c.Command]) -> Unavailable | None:
     for command in commands:
         if type(command) is c.Restarted and max(command.speaks, command.can_speak) < state.version:
-            return Refused(409, "node_behind", f"the cluster has version {state.version}, which this release lacks")
+            return Unavailable(f"the cluster has version {state.version}, which the release of {command.node} lacks")
         if type(command) is c.SetVersion and command.boots not in (None, boots_of(state)):
             return Unavailable("a node has started meanwhile, perhaps with another release")
     return None
