@@ -27,6 +27,7 @@ SERIAL = "upgrade"
 # These files take minutes, and their tests share no fixture. They go first, and each test goes to any free worker.
 LONG = (
     "deploy/test_pods.py",
+    "upgrade/test_rolling.py",
     "cluster/test_damaged_folders.py",
     "chaos/test_runs.py",
     "cluster/test_membership.py",
