@@ -73,6 +73,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [A start on a backup that includes the bundle](start-on-a-backup.md)
 - [What a bucket's own settings can do, and who looks](bucket-settings.md)
 - [One pass at the upgrade](upgrade-pass.md)
+- [Rolling upgrades, and who ends the way back](rolling-upgrades.md)
 
 ## Writes and replicas
 

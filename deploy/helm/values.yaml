@@ -24,6 +24,10 @@ resources:
   requests: {cpu: "2", memory: 4Gi}
   limits: {memory: 4Gi}
 
+# After each change, a job restarts the pods that it concerns, one at a time. It may list the namespace's pods and
+# StatefulSets, and evict the nodes' pods. Turn it off if you may not grant that, and restart them yourself.
+restartPods: true
+
 # Two nodes on one machine fail together. Turn this off only for a trial.
 oneNodePerMachine: true
 nodeSelector: {}

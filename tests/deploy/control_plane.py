@@ -29,7 +29,8 @@ def eventually(condition: Callable[[], object], what: str, patience_s: float = 1
 
 
 class ControlPlane:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, port: int) -> None:
+        self.url, self.certificate = f"https://127.0.0.1:{port}", folder / "apiserver.crt"
         # Nothing of the user's own configuration is read, so no other cluster can be reached.
         self._environment = {"PATH": os.environ["PATH"], "HOME": str(folder), "KUBECONFIG": str(folder / "config")}
 
@@ -57,11 +58,11 @@ class ControlPlane:
 def control_plane(folder: Path) -> Iterator[ControlPlane]:
     """Its namespace admits only pods that meet the restricted standard."""
     folder.mkdir()
-    plane, token, key = ControlPlane(folder), secrets.token_hex(), folder / "accounts.key"
     port, marker = ports.reserve_block()
+    plane, token, key = ControlPlane(folder, port), secrets.token_hex(), folder / "accounts.key"
     pki.write_private_key(key, rsa.generate_private_key(65537, 2048))
     (folder / "tokens.csv").write_text(f"{token},admin,admin,system:masters\n")
-    server = {"server": f"https://127.0.0.1:{port}", "certificate-authority": str(folder / "apiserver.crt")}
+    server = {"server": plane.url, "certificate-authority": str(plane.certificate)}
     config = {
         "apiVersion": "v1",
         "kind": "Config",
@@ -88,6 +89,7 @@ def control_plane(folder: Path) -> Iterator[ControlPlane]:
         advertise_address="127.0.0.1",
         endpoint_reconciler_type="none",
         secure_port=port,
+        authorization_mode="RBAC",
         cert_dir=folder,
         token_auth_file=folder / "tokens.csv",
         service_account_issuer="test",

@@ -11,7 +11,7 @@ metadata:
 spec:
   serviceName: efface
   replicas: 1
-  # Otherwise a change of the chart would restart every node at once.
+  # Otherwise a change of the chart would restart every node at once. restart.yaml has them take turns.
   updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: efface, app.kubernetes.io/instance: {{ .name }}}
