@@ -6,7 +6,10 @@ import logging
 import apsw
 import msgspec
 import pytest
+from click.testing import CliRunner
 
+from efface.cli import operate
+from efface.cli.main import main
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
@@ -38,3 +41,9 @@ def test_of_a_checkpoint():
 def test_of_a_segment_but_no_other_message_is_logged():
     assert logged(Unreadable("1.seg has format version 200")) == "1.seg has format version 200"
     assert logged(ValueError("ada@example.com")) == ""
+
+
+def test_a_command_says_it_in_one_line(monkeypatch):
+    monkeypatch.setattr(operate.status, "callback", lambda **_: c.require_known(c.FORMAT + 1))
+    result = CliRunner().invoke(main, ["status"])
+    assert result.exit_code == 1 and result.output.startswith("Error: the control log has format version")

@@ -7,7 +7,7 @@ from typing import Any
 import click
 
 from efface.base.config.settings import ConfigError
-from efface.base.errors import Refused, Unavailable
+from efface.base.errors import LaterFormat, Refused, Unavailable
 
 COMMANDS = {
     "bench": "efface.cli.bench:bench",
@@ -60,7 +60,7 @@ class _LazyGroup(click.Group):
             return super().invoke(ctx)
         except BrokenPipeError:
             raise  # click ends quietly when the reader of the output has gone
-        except (ConfigError, Refused, Unavailable, OSError) as error:
+        except (ConfigError, LaterFormat, Refused, Unavailable, OSError) as error:
             raise click.ClickException(str(error)) from error
 
 
