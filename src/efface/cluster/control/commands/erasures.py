@@ -1,7 +1,7 @@
 """Commands that begin erasures, name their custodians and record what those have done."""
 
 # ruff: noqa: RUF012  # msgspec copies an empty default for each instance
-from typing import ClassVar, Literal
+from typing import Literal
 
 from msgspec import Struct
 
@@ -40,7 +40,6 @@ class NewKey(Struct, array_like=True, frozen=True):
 class Redact(Erase):
     """Erases the earlier versions of records, each of which goes on under a new item key (redactions.py)."""
 
-    since: ClassVar[int] = 4
     new_keys: list[NewKey] = []  # one for each digest
 
 
@@ -90,7 +89,6 @@ class Counted(Base):
 class SetCustodian(Base):
     """Adds, changes or retires a custodian, if the last such command of that name had the id `follows`."""
 
-    since: ClassVar[int] = 4
     name: str
     id: bytes  # no position, which would mean nothing in a log that takes the command over from a fork
     follows: bytes
@@ -103,7 +101,6 @@ class SetCustodian(Base):
 class Attested(Base):
     """A custodian says that its store has no row left of these tasks, or that it has done the sweep that it owes."""
 
-    since: ClassVar[int] = 4
     custodian: str
     lost_at: int  # the last loss before the tasks were fetched. After a later one they are offered again
     tasks: list[tuple[int, bytes, Literal["logical", "physical"]]]  # each one's id and link, and the level
@@ -119,14 +116,12 @@ class Attested(Base):
 class LogLowered(Base):
     """The digests of erased ids in lower case, for outside stores that ignore letter case. They are no tombstones."""
 
-    since: ClassVar[int] = 5
     digests: bytes
 
 
 class ListLives(Base):
     """A key of this life is about to be given out, in a tenant whose purgers may look only for exact keys."""
 
-    since: ClassVar[int] = 5
     tenant: bytes
     highest: int
 

@@ -51,8 +51,6 @@ class Swept(Base):
 class AbandonShares(Base):
     """This removed node will never sweep. No key waits for that any more, and certificates list it as abandoned."""
 
-    since = 5
-
     keeper: str
 
 

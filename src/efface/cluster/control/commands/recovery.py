@@ -1,7 +1,5 @@
 """Commands about the recovery bundle, and facts that are logged so that a restore keeps them."""
 
-from typing import ClassVar
-
 from efface.base.config.settings import Member
 from efface.cluster.control.commands.base import Base
 
@@ -30,15 +28,11 @@ class Bundled(Base):
 class BinderMade(Base):
     """The bundle has a binder of this shard's facts (bundle/facts.py). From now on, one that is missing is lost."""
 
-    since = 5
-
     shard: int
 
 
 class BundleAdopted(Base):
     """The nodes go on with a copy of the bundle (bundle/backups.py). It does nothing if it has been logged."""
-
-    since = 6
 
     adoption: str
     is_on_trust: bool  # only the operator's word says that no erasure is forgotten
@@ -47,8 +41,6 @@ class BundleAdopted(Base):
 class BinderKey(Base):
     """The shard's primary signs its binder and entries with this key, whose private half is only in its memory."""
 
-    since = 6
-
     shard: int
     key: bytes
     found: bytes  # the key under which the binder last took in entries, if that is known. No earlier one counts
@@ -56,8 +48,6 @@ class BinderKey(Base):
 
 class SetMirrors(Base):
     """One step in a change of the mirrors that count (mirrors.py). It is void after another since `changed_at`."""
-
-    since = 6
 
     changed_at: int
     written: dict[str, str]
@@ -69,8 +59,6 @@ class SetMirrors(Base):
 class EntryKey(Base):
     """The public key that the shard's entries in the recovery log are sealed to. Its binder has the private half."""
 
-    since = 6
-
     shard: int
     public: bytes
     replaces: bytes  # or a proposal that lands late would bring back a key that the binder has dropped
@@ -78,8 +66,6 @@ class EntryKey(Base):
 
 class RunsOn(Base):
     """The host on which the node runs now, as base/presence.py names it."""
-
-    since = 4
 
     node: str
     host: bytes
@@ -89,8 +75,6 @@ class RunsOn(Base):
 
 class LeasesLapsed(Base):
     """Every lease of the bundle that was taken before the bundle held this position has ended."""
-
-    since = 4
 
     position: int
 
@@ -128,7 +112,6 @@ class LogForgotten(Base):
     Only a restore from data folders reads it. That could not otherwise tell these records from those that were lost.
     """
 
-    since: ClassVar[int] = 4
     tenant: bytes
     versions: dict[bytes, int]  # of the markers, by key
     only_remote: bool = False  # the markers stay for now

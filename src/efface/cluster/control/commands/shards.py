@@ -1,7 +1,5 @@
 """Commands that change a shard's replicas, and bring a lost shard back."""
 
-from typing import ClassVar
-
 from efface.cluster.control.commands.base import Base
 from efface.proof.receipt import Receipt
 
@@ -85,7 +83,6 @@ class NightsDone(Base):
 class Aged(Base):
     """The cluster has run for at least this long, counting only times at which markers were waiting to be forgotten."""
 
-    since: ClassVar[int] = 5
     clock_ms: int
 
 

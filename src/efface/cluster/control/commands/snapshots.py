@@ -49,15 +49,11 @@ class OpenArchive(Base):
 class RekeyArchive(Base):
     """Too few shares are left of this key, so the next archive gets another. It does nothing while there is one."""
 
-    since = 5
-
     secret: str
 
 
 class CarbonKey(Base):
     """The public key that carbons are sealed to, so that no write needs the snapshots' key itself."""
-
-    since = 5
 
     secret: str  # the name of that key
     public: bytes  # empty if it was lost before any was logged
@@ -66,8 +62,6 @@ class CarbonKey(Base):
 class CarbonsBegun(Base):
     """The shard's carbons have every write that a snapshot with this number, or a higher one, may lack."""
 
-    since = 6
-
     shard: int
     marker: str  # of the archive. It does nothing if that has been replaced
     builds_on: int  # 0 if they need no snapshot
@@ -75,8 +69,6 @@ class CarbonsBegun(Base):
 
 class CarbonsBuildOn(Base):
     """A primary is about to drop the carbons of writes that the snapshot with this number has."""
-
-    since = 5
 
     number: int
 
@@ -112,8 +104,6 @@ class ArchiveOutdated(Base):
 
 class ArchivePurgedAgain(Base):
     """The shard's part was verified to be free of every erasure that the archive has signed for."""
-
-    since = 5
 
     shard: int
     relapses: int  # as in `Snapshots`, when the purge began

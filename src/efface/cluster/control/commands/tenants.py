@@ -1,7 +1,5 @@
 """Commands that create tenants, change their models and spread them over shards."""
 
-from typing import ClassVar
-
 from efface.base.spellings import SubjectMatch
 from efface.cluster.control.commands.base import Base
 from efface.cluster.control.model import Move
@@ -23,7 +21,6 @@ class PutTenant(Base):
 class ChangeModel(Base):
     """Ends the use of all of the tenant's vectors, if its `model_at` is still `follows`."""
 
-    since: ClassVar[int] = 4
     tenant: bytes
     follows: int
     model: str
@@ -34,7 +31,6 @@ class ChangeModel(Base):
 class ChangeLanguage(Base):
     """Each replica then indexes the tenant's words again."""
 
-    since: ClassVar[int] = 5
     tenant: bytes
     language: str
 
@@ -42,7 +38,6 @@ class ChangeLanguage(Base):
 class HasEmbedder(Base):
     """A worker has leased an `embed` job of the tenant, under the model of this position."""
 
-    since: ClassVar[int] = 4
     tenant: bytes
     model_at: int
 
@@ -50,7 +45,6 @@ class HasEmbedder(Base):
 class Reembedded(Base):
     """The shard has no job left that it had at the position `opened_at`."""
 
-    since: ClassVar[int] = 4
     tenant: bytes
     shard: int
     opened_at: int
@@ -99,7 +93,6 @@ class HandedOver(Base):
 class BeginPassing(Base):
     """Summaries may pass from this shard to the tenant's first one from now on (shard/spread/handover.py)."""
 
-    since: ClassVar[int] = 5
     tenant: bytes
     home: int
 
@@ -107,7 +100,6 @@ class BeginPassing(Base):
 class EndPassing(Base):
     """None was on its way at the position `seen`. It does not end what has begun since."""
 
-    since: ClassVar[int] = 5
     tenant: bytes
     home: int
     seen: int

@@ -1,14 +1,11 @@
 """Commands of the one pass over the data of earlier releases."""
 
-from typing import ClassVar
-
 from efface.cluster.control.commands.base import Base
 
 
 class Upgraded(Base):
     """Begins the pass, with what the old part of the log shows. Only the first counts."""
 
-    since: ClassVar[int] = 4
     at_ms: int
     lacks_subjects: bool  # the release that founded the cluster did not log whom records gained
     swapped: dict[str, int]  # by node: the incarnation that went on with its key on another disk
@@ -20,25 +17,21 @@ class Upgraded(Base):
 class ShardUpgraded(Base):
     """The log has every subject that the shard's records have gained."""
 
-    since: ClassVar[int] = 4
     shard: int
 
 
 class SnapshotsUpgraded(Base):
     """The shard's snapshots have been purged of every erasure again, since the pass ended."""
 
-    since: ClassVar[int] = 4
     shard: int
 
 
 class AbandonSwappedDisks(Base):
     """Erasures stop waiting for those disks' keys, and list the disks as abandoned for as long as the keys live."""
 
-    since: ClassVar[int] = 4
-
 
 class UpgradeEnded(Base):
-    since: ClassVar[int] = 4
+    pass
 
 
 UpgradeCommand = Upgraded | ShardUpgraded | SnapshotsUpgraded | AbandonSwappedDisks | UpgradeEnded
