@@ -128,6 +128,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Lineage in 12 bytes a chunk](lineage-encoding.md)
 - [Lineage that is linear in the declared parents](lineage-depth.md)
 - [Where a tenant's artifacts live](lineage-placement.md)
+- [Artifacts that name their subjects](hidden-records.md)
+- [Keeping a rebuilt summary's place in filters](kept-meta.md)
 - [Jobs that keep failing, and simulated workers](jobs.md)
 - [The states of a job](job-states.md)
 - [Changing a tenant's model in place](changing-models.md)

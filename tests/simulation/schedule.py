@@ -19,6 +19,7 @@ from Crypto.Protocol import SecretSharing
 
 from efface.base.tasks import insist
 from efface.cluster.control import commands
+from tests.simulation.answers import Answers
 from tests.simulation.archive_faults import adopt_places
 from tests.simulation.clients import Clients
 from tests.simulation.disasters import Disasters
@@ -36,7 +37,7 @@ from tests.simulation.world import Shape, World
 
 FAULT_PHASE_S = 18.0
 DISASTERS = 0.3  # the share of schedules that end with one
-OUTSIDE_EVERY = 3  # one schedule in so many has an outside store
+OUTSIDE_EVERY = 3  # one schedule in so many has an outside store, and another has answers with subjects
 MOST_STEPS = 5_000_000
 MOST_CPU_S = 300
 
@@ -82,7 +83,8 @@ async def faults_then_calm(clients: Clients) -> None:
     for _ in range(2):
         await insist(workload.add_tenant)
     await (source := Source(clients, redacts=True)).open(clients.world.shape.shards)
-    outside = [await OutsideLoad(clients).open()] if clients.world.seed % OUTSIDE_EVERY == 1 else []
+    load = {1: OutsideLoad, 2: Answers}.get(clients.world.seed % OUTSIDE_EVERY)
+    outside = [await load(clients).open()] if load else []
     for _ in range(clients.world.random.choice((1, 1, 2))):
         others = (each.run(FAULT_PHASE_S) for each in (faults, source, *outside))
         await asyncio.gather(workload.run(FAULT_PHASE_S + 2), upset_mirrors(clients.world, FAULT_PHASE_S), *others)

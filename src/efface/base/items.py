@@ -4,12 +4,14 @@ Its head holds lineage and no personal data. Its body holds the ids and the cont
 """
 
 from enum import IntEnum
+from typing import Annotated
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from efface.base.digests import unpack
+from efface.base.versions import since
 
 EMBED = "embed"
 SET_ASIDE = "\0"  # before the recipe of a job that has failed too often, and is no longer offered
@@ -135,6 +137,9 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     superseded_at: int = 0  # the seqno of the fact of a later post, if a loss has taken that (shard/jobs/fates.py)
     is_vacant: bool = False  # a deletion took its content, and it stays only for such a post, its own or a parent's
     posted_over: bytes = b""  # of posted content with a recipe: the terms of `read` (shard/writes/posted_versions.py)
+    # Their ids by their digests. An id is empty if a loss has taken it (shard/writes/artifact_subjects.py).
+    subjects: Annotated[dict[bytes, str], since(7)] = {}
+    kept_keys: Annotated[bytes, since(7)] = b""  # the digests of keys that builds give back (shard/jobs/kept_meta.py)
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

@@ -51,6 +51,7 @@ class Did(IntEnum):
     FORGET = 2  # the record's marker, so that its id is free
     DELETE_ARTIFACT = 3
     REPLACE_ARTIFACT = 4  # one with children or a recipe. An artifact's facts go by their seqnos, not by these numbers
+    NAME_SUBJECTS = 5  # all that an artifact has, at a post over an earlier version
 
 
 class Fact(Struct, array_like=True, frozen=True, gc=False):

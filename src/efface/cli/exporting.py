@@ -9,6 +9,7 @@ from typing import Any
 
 import click
 import msgspec
+from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict
 
 from efface.api import limits
@@ -23,8 +24,15 @@ PARTS = 4
 _LINE_ENDS = [(sign.encode(), b"\\u%04x" % ord(sign)) for sign in "\x85\u2028\u2029"]
 
 
-class _WithLanguage(StoredRecord):
-    language: str = ""  # its tenant's, which an import gives to a new one
+class _Annotated(StoredRecord):
+    language: str | UnsetType = UNSET  # its tenant's, which an import gives to a new one
+    impersonal: bool | UnsetType = UNSET
+
+
+def _as_exported(record: StoredRecord, language: str | None) -> StoredRecord:
+    if record.subjects and not language:
+        return record
+    return _Annotated(**asdict(record), language=language or UNSET, impersonal=not record.subjects or UNSET)
 
 
 def parse_filter(_ctx: click.Context, _param: click.Parameter, text: str | None) -> Filter | None:
@@ -77,15 +85,11 @@ def export(client: Client, tenant: str, subject: str | None, narrowing: Filter |
     if subject and narrowing and narrowing.subject:
         raise click.UsageError("give the person once, as --subject or in --filter")
     if subject:
-        narrowing = Filter(subject, narrowing.meta if narrowing else msgspec.UNSET)
+        narrowing = Filter(subject, narrowing.meta if narrowing else UNSET)
     count, info = 0, client.get_tenant(tenant)
     with running_count("Exported") as show:
         for records in pages(client, tenant, narrowing, vectors):
-            _write(
-                [_WithLanguage(**asdict(each), language=info.language) for each in records]
-                if info and info.language
-                else records
-            )
+            _write([_as_exported(record, info.language if info else None) for record in records])
             count += len(records)
             if not sys.stdout.isatty():
                 show(count)
@@ -97,7 +101,7 @@ def export(client: Client, tenant: str, subject: str | None, narrowing: Filter |
 
 def _write(records: list[StoredRecord]) -> None:
     for chunk in (chunk for record in records for chunk in record.chunks if chunk.vector is None):
-        chunk.vector = msgspec.UNSET
+        chunk.vector = UNSET
     if sys.stdout.isatty():
         for record in records:
             print_json(record)

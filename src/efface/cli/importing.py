@@ -61,6 +61,7 @@ def _pairs(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -> tup
     show_default=True,
     help="The people whose erasure takes the record. Repeatable.",
 )
+@click.option("--impersonal", is_flag=True, help="The rows are about nobody, as help articles are.")
 @click.option("--subject-separator", help="What parts several people in one cell; '' if nothing does.")
 @click.option("--text-column", multiple=True, default=["text"], show_default=True, help="The text. Repeatable.")
 @click.option("--suggest-column", multiple=True, help="A phrase for autocomplete. Repeatable.")
@@ -125,6 +126,7 @@ def import_file(
     quotes: Quotes | None,
     id_column: str,
     subject_column: tuple[str, ...],
+    impersonal: bool,
     subject_separator: str | None,
     text_column: tuple[str, ...],
     suggest_column: tuple[str, ...],
@@ -158,6 +160,8 @@ def import_file(
         raise click.UsageError("give --redact or --merge, not both")
     if deleted_when and file_format == "records":
         raise click.UsageError('--deleted-when reads a column; a line of records deletes with "deleted": true')
+    if impersonal and file_format == "records":
+        raise click.UsageError('--impersonal is for rows; a line of records says "impersonal": true itself')
     # A column that an option names is what that option says, even if its heading is `revision` or `deleted`.
     named = {*subject_column, *text_column, *suggest_column, *meta_column, *text_meta_column, *dict(deleted_when)}
     defaults = {"revision": revision_column, "deleted": deleted_column, "redact": redact_column}
@@ -186,6 +190,7 @@ def import_file(
         redacts_all=redact,
         keeps_left_out=not replace,
         signs=Signs(deleted_when, ignore_column),
+        is_impersonal=impersonal,
     )
 
     def read(file: TextIO, layout: Layout) -> Iterator[Parsed]:

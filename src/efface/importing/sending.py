@@ -4,7 +4,7 @@ import itertools
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -137,8 +137,8 @@ class Sender:
 
         def text_of(record: Record) -> Record:
             texts = [Chunk(chunk.text) for chunk in record.chunks]
-            return Record(
-                record.id, record.subjects, texts, record.suggest, revision=record.revision, patch=True, upsert=True
+            return _of_its_people(
+                record, chunks=texts, suggest=record.suggest, revision=record.revision, patch=True, upsert=True
             )
 
         return self._send([(line, replace(text_of(record), **terms)) for line, record in rows], dry_run=True)
@@ -193,9 +193,13 @@ class Sender:
 def _as_redaction(record: Record) -> Record:
     """The stored record has no content, so a patch of it is all that it is to hold."""
     meta = {key: value for key, value in (record.meta or {}).items() if value is not None}
-    return Record(
-        record.id, record.subjects, record.chunks, [*record.suggest], meta, revision=record.revision, redact=True
+    return _of_its_people(
+        record, chunks=record.chunks, suggest=[*record.suggest], meta=meta, revision=record.revision, redact=True
     )
+
+
+def _of_its_people(record: Record, **fields: Any) -> Record:
+    return Record(record.id, record.subjects, impersonal=record.impersonal, **fields)
 
 
 def _cut(rows: Batch, most: int) -> tuple[Batch, Batch]:

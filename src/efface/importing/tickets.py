@@ -79,6 +79,7 @@ class Layout:
     may_lack_text: bool = False  # other rows have it, so its field is rightly named
     signs: Signs = field(default_factory=Signs)  # of a deletion, besides `deleted`
     notes: Notes = field(default_factory=Notes)
+    is_impersonal: bool = False  # no row may name anybody
 
     @property
     def columns(self) -> list[str]:
@@ -102,6 +103,7 @@ class Layout:
     def needed(self, has_deletions: bool) -> list[str]:
         """A file of deletions needs no people and no text."""
         spared = self.optional if has_deletions else self.optional - {*self.subjects, *self.text}
+        spared = spared.union(self.subjects) if self.is_impersonal else spared
         return [name for name in self.columns if name not in spared]
 
 
@@ -370,8 +372,10 @@ def _event(
     has_text = not (values.keys().isdisjoint(layout.text) and unchanged.isdisjoint(layout.text))
     if not (has_text or layout.may_lack_text):
         raise ValueError(f"it has no field {_either(layout.text)}; name the right one with --text-column")
-    subjects = _people(named or people, layout)
-    if not subjects:
+    subjects = _people(named if layout.is_impersonal else named or people, layout)
+    if subjects and layout.is_impersonal:
+        raise ValueError(f"{_either(layout.subjects)} names somebody, so it cannot be imported with --impersonal")
+    if not (subjects or layout.is_impersonal):
         raise ValueError(f"{_either(layout.subjects)} must name at least one person (--subject-column)")
     remarks = {"named the person '0', which many programs write for nobody"} if "0" in subjects else set()
     texts = _texts(values, layout.text)
@@ -397,11 +401,12 @@ def _event(
         "chunks": chunks,
         "revision": revision,
         "redact": redact,
+        "impersonal": layout.is_impersonal,
         "meta": {name: values[name] for name in layout.meta if values.get(name) not in (None, "", [])},
     }
     if phrases := _texts(values, layout.suggest):
         fields["suggest"] = phrases
-    replaced = *layout.text, *layout.suggest, *layout.meta, *(layout.subjects if redact else ())
+    replaced = *layout.text, *layout.suggest, *layout.meta, *(layout.subjects if redact and subjects else ())
     left_out = [name for name in replaced if name not in values]
     if layout.keeps_left_out and not redact:
         layout.notes.of_rows.update(f"left out {name!r}; only --replace removes a stored value" for name in left_out)

@@ -54,9 +54,10 @@ class Reading(Front):
         body = body_of(found.item)
         parents = [s.Parent(record=name) for name in found.records]
         parents += [s.Parent(artifact=name, version=version) for name, version in found.artifacts]
-        content, meta = body.chunks[0], msgspec.json.decode(artifact_detail(body.detail).meta or b"{}")
+        content, detail = body.chunks[0], artifact_detail(body.detail)
+        meta, subjects = msgspec.json.decode(detail.meta or b"{}"), list(filter(None, detail.subjects.values()))
         return s.StoredArtifact(
-            body.id, found.item.head.version, body.label, parents, content.text, numbers(content.vector), meta
+            body.id, found.item.head.version, body.label, parents, content.text, numbers(content.vector), meta, subjects
         )
 
     async def suggest(self, tenant: str, request: s.Suggest, at: ReadIndex) -> s.Suggestions:

@@ -38,13 +38,16 @@ async def check_records(records: Sequence[s.Record]) -> None:
         raise Refused(413, "too_large", f"the records list over {BATCH_SUBJECTS} subjects; send smaller batches")
     async for some in paced_by(enumerate(records), STEP_WEIGHT, lambda pair: _weight(pair[1])):
         for at, record in some:
-            place, subjects = f"`records[{at}]`", record.subjects
-            await check_growth([*subjects, *record.suggest, *[chunk.text for chunk in record.chunks]], place)
-            for first in range(0, len(subjects), NAMES_A_STEP):
-                if first:
-                    await asyncio.sleep(0)
-                if any(map(names_several, subjects[first : first + NAMES_A_STEP])):
-                    raise several_people(f"a subject of {place}")
+            await check_item(record.subjects, [*record.suggest, *[each.text for each in record.chunks]], "records", at)
+
+
+async def check_item(subjects: list[str], texts: list[str], field: str, at: int) -> None:
+    await check_growth([*subjects, *texts], place := f"`{field}[{at}]`")
+    for first in range(0, len(subjects), NAMES_A_STEP):
+        if first:
+            await asyncio.sleep(0)
+        if any(map(names_several, subjects[first : first + NAMES_A_STEP])):
+            raise several_people(f"a subject of {place}")
 
 
 class RecordDrafts:

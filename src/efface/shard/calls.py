@@ -1,6 +1,6 @@
 """Calls to a store process."""
 
-from typing import Generic, Literal
+from typing import Annotated, Generic, Literal
 
 from msgspec import Struct
 
@@ -8,6 +8,7 @@ from efface.api.schemas import WriteReason, WriteStatus
 from efface.base.items import Chunk, Item
 from efface.base.net.rpc import Call, Reply
 from efface.base.room import Room
+from efface.base.versions import since
 from efface.cluster.control.model import Move
 from efface.engine.parsing import Frames, IndexFrame
 from efface.engine.view import Parcel
@@ -199,6 +200,8 @@ class ArtifactDraft(Struct, array_like=True, gc=False):
     meta: bytes = b""
     revisions: dict[bytes, int] = {}  # that were read, of those parent records for which a client has said so
     is_blind: bool = False  # as in `Terms`
+    subjects: Annotated[dict[bytes, str], since(7)] = {}  # these two as in `ArtifactDetail`
+    kept_keys: Annotated[bytes, since(7)] = b""
 
 
 class WriteArtifacts(ToPrimary[Written]):

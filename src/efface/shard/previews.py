@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Iterable
 from msgspec.structs import replace
 
 from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.hidden_records import is_hidden
 from efface.base.items import Head, Kind
 from efface.base.near import near_forms
 from efface.base.tasks import paced, paced_by
@@ -40,7 +41,7 @@ async def _reach(view: View, target: bytes, lost: set[bytes]) -> AsyncIterator[t
     async for some in paced_by(covered, HEADS_A_STEP, lambda head: 1 + len(head.subjects) // (4 * DIGEST_BYTES)):
         if not (heads := [head for head in some if not catalog.is_dead(head) and head.key not in catalog.staged]):
             continue
-        records = (head for head in heads if head.kind is Kind.RECORD)
+        records = (head for head in heads if head.kind is Kind.RECORD and not is_hidden(head))
         yield [head for head in records if tenant.shard_of(head.key) == view.shard], []
         is_artifact, numbers = heads[0].kind is Kind.ARTIFACT, [head.number for head in heads]
         reached = catalog.descendants(target) if is_artifact else catalog.lineage.reached(numbers)
@@ -213,7 +214,7 @@ async def _whole(view: View, counted: set[bytes]) -> tuple[calls.Reached, set[by
     artifacts -= counted
     whole = calls.Reached(records, chunks, len(artifacts), lost=len(artifacts))
     async for keys in paced(list(catalog.markers), HEADS_A_STEP):
-        whole.deleted += sum(_own_or_deleted(view, key) is not None for key in keys)
+        whole.deleted += sum(not is_hidden(head) for key in keys if (head := _own_or_deleted(view, key)))
     return whole, artifacts
 
 

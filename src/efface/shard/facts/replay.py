@@ -5,7 +5,7 @@ A record's versions rise across shards and losses, so they tell which facts the 
 
 import asyncio
 from collections import defaultdict
-from functools import partial
+from functools import partial, reduce
 
 from msgspec.structs import replace
 
@@ -20,13 +20,15 @@ from efface.shard.facts.reclaiming import reclaim
 from efface.shard.jobs.deleting import deletion_of, vacated
 from efface.shard.replica import Replica
 from efface.shard.replication.primary import Primary
+from efface.shard.writes.artifact_subjects import regained
 from efface.shard.writes.citing import next_sources
 from efface.shard.writes.drafts import record_in, whole_draft
 from efface.shard.writes.updates import Reviser, body_of, over, with_detail
 
 KEYS_A_STEP = 64
 
-Lacking = dict[bytes, dict[bytes, list[Fact]]]  # by tenant and key
+_ByItem = dict[tuple[bytes, bool], list[Fact]]  # by key, with an artifact's subjects apart
+Lacking = dict[bytes, _ByItem]  # by tenant
 
 
 async def replay(primary: Primary) -> None:
@@ -41,13 +43,18 @@ async def replay(primary: Primary) -> None:
     await primary.follower.bundled(max((state.tenants[tenant].erased_at for tenant in again), default=0))
     await sheets.add(sheets.screened(again), lambda old: old.with_commit(Commit(reloaded_at=sheets.reloaded_at)))
     for tenant, its in lacking.items():
-        async for some in paced(its.values(), KEYS_A_STEP):
+        async for some in paced(sorted(its.values(), key=_turn), KEYS_A_STEP):
             for facts in some if not state.tenants[tenant].gone else ():
                 slice_ = primary.slice(tenant)
                 numbered = enumerate(_items(primary, slice_, facts), primary.last_seqno(slice_) + 1)
                 primary.adopt(tenant, [_numbered(slice_, item, seqno, facts[-1]) for seqno, item in numbered])
     for tenant in [slice_.tenant for slice_ in primary.replica.slices() if slice_.catalog.recipes]:
         await _remove_orphans(primary, tenant)
+
+
+def _turn(facts: list[Fact]) -> int:
+    """Records come first, hidden ones among them. An artifact gets its subjects before its other facts take it."""
+    return 1 if facts[0].did is Did.NAME_SUBJECTS else 2 * (facts[0].did >= Did.DELETE_ARTIFACT)
 
 
 async def _remove_orphans(primary: Primary, tenant: bytes) -> None:
@@ -72,14 +79,15 @@ def _numbered(slice_: Slice, item: Item, seqno: int, fact: Fact) -> Item:
 
 async def _lacking(primary: Primary) -> Lacking:
     """Of each item, its last fact, after its last deletion if that is another. A range may have been any shard's."""
-    number, lacking = primary.replica.number, defaultdict[bytes, dict[bytes, list[Fact]]](dict)
+    number, lacking = primary.replica.number, defaultdict[bytes, _ByItem](dict)
     tenants = {key: tenant for key, tenant in primary.state.tenants.items() if number in tenant.shards}
     for shard in sorted({shard for tenant in tenants.values() if not tenant.gone for shard in tenant.shards}):
         async for sheet in primary.facts.sheets.all_of(shard):
             for key in (key for key in sheet if key in tenants and not tenants[key].gone):
                 is_lacking = partial(_is_lacking, primary.replica, key, is_own=shard == number)
                 for fact in filter(is_lacking, sheet[key]):
-                    lacking[key][fact.key] = _decisive([*lacking[key].get(fact.key, ()), fact])
+                    item = fact.key, fact.did is Did.NAME_SUBJECTS
+                    lacking[key][item] = _decisive([*lacking[key].get(item, ()), fact])
             await asyncio.sleep(0)
     return lacking
 
@@ -87,7 +95,7 @@ async def _lacking(primary: Primary) -> Lacking:
 def _is_lacking(replica: Replica, tenant: bytes, fact: Fact, is_own: bool) -> bool:
     slice_ = replica.find(tenant)
     head = slice_.catalog.heads.get(fact.key) if slice_ else None
-    if fact.did is Did.REPLACE_ARTIFACT:
+    if fact.did in (Did.REPLACE_ARTIFACT, Did.NAME_SUBJECTS):
         return bool(head and is_own and head.seqno < fact.order[0])
     if fact.did is Did.DELETE_ARTIFACT:
         fences_late_posts = is_own and replica.number == replica.state.tenants[tenant].shards[0]
@@ -111,6 +119,9 @@ def _precedes(artifact: Head, deletion: Fact, is_own: bool) -> bool:
 
 def _decisive(facts: list[Fact]) -> list[Fact]:
     *earlier, last = sorted(facts, key=_place)
+    if last.did is Did.NAME_SUBJECTS:  # a post after an erasure lacks the earlier ones' people
+        people = [fact.subjects for fact in facts if fact.subjects]
+        return [replace(last, subjects=reduce(united, people) if len(people) == len(facts) else None)]
     is_write = last.did in (Did.WRITE, Did.REPLACE_ARTIFACT)
     deletions = [fact for fact in earlier if fact.did is not last.did] if is_write else []
     return [*deletions[-1:], last]
@@ -124,6 +135,8 @@ def _place(fact: Fact) -> tuple[int, ...]:
 
 def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
     first, last = facts[0], facts[-1]
+    if last.did is Did.NAME_SUBJECTS:
+        return regained(primary, slice_, last)
     if last.did is Did.REPLACE_ARTIFACT and (items := _superseded(primary, slice_, last, first is not last)):
         return items
     if first.did is Did.REPLACE_ARTIFACT:
@@ -152,7 +165,7 @@ def _superseded(primary: Primary, slice_: Slice, post: Fact, was_deleted: bool) 
     artifact = slice_.stored(key)
     if catalog.alive(key) or (key in catalog.recipes and not was_deleted):
         marked = with_detail(artifact, superseded_at=seqno)
-        return vacated(slice_, marked) if was_deleted else [marked]
+        return vacated(slice_, with_detail(marked, subjects={})) if was_deleted else [marked]
     if key not in catalog.children:
         return []
     is_erased = slice_.lineage.judge(artifact.head).is_dead or not artifact.head.deleted

@@ -15,6 +15,7 @@ from efface.shard.facts.items import facts_of
 from efface.shard.jobs.watermarks import watermark_of
 from efface.shard.regaining import keys_in_steps
 from efface.shard.replication.primary import Primary
+from efface.shard.writes.artifact_subjects import naming_again
 
 TIDY_S = 60.0
 RETRY_S = ROOM_S = 1.0
@@ -129,4 +130,7 @@ async def _save_again(primary: Primary, tenant: bytes, deleted_after: int | None
         heads = filter(has_fact, map(slice_.catalog.heads.__getitem__, keys))
         items = (slice_.stored(head.key) if head.deleted else Item(head, None) for head in heads)
         primary.facts.note(tenant, [fact for item in items for fact in facts_of(item, slice_.catalog)])
+        if deleted_after is None:
+            named = map(slice_.stored, filter(slice_.catalog.with_subjects.__contains__, keys))
+            primary.facts.note(tenant, list(map(naming_again, named)))
         await primary.facts.save_facts()

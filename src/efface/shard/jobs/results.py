@@ -15,7 +15,7 @@ from efface.base.tasks import attempt, now_s
 from efface.engine.catalog import Catalog
 from efface.engine.cost import HEAVY_US, STEP_US, parsing_us, words_us
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS, Slice
-from efface.shard.jobs import changes, states
+from efface.shard.jobs import changes, kept_meta, states
 from efface.shard.jobs.calls import Ticket
 from efface.shard.jobs.failures import Course
 from efface.shard.jobs.lease import (
@@ -42,6 +42,7 @@ class Results:
         self._jobs, self._primary, self._tenant, self._just_leased = jobs, jobs.primary, tenant, just_leased
         self._unstored: list[tuple[Lease, list[Item]]] = []  # within a step
         self._unstored_keys: set[bytes] = set()
+        self._kept: dict[bytes, kept_meta.Values | None] = {}  # by artifact; None if a parent's shard is away
 
     async def complete(self, results: list[Result]) -> list[JobStatus]:
         """`stored` holds once the primary has committed."""
@@ -82,6 +83,8 @@ class Results:
         remote = RemoteParents(primary, self._tenant)
         if not self._just_leased:
             await remote.describe(key for lease in held if lease.draft for key in lease.draft.records)
+        keeping = [draft for lease in held if (draft := lease.to_read()) and draft.kept_keys]
+        self._kept = {each.key: await attempt(kept_meta.from_parents(primary, self._tenant, each)) for each in keeping}
         async with primary.slice(self._tenant).parsing([lease.job[1] for lease in held if lease.recipe == EMBED]):
             slice_ = primary.slice(self._tenant)
             try:
@@ -114,6 +117,8 @@ class Results:
             outcome, version = (lease.outcome or "expired", lease.version) if lease else self._jobs.outcome(ticket)
             return _repeated(slice_, ticket.key, version) if outcome == "stored" and ticket.key else outcome
         if remote.unreachable and lease.draft and "unavailable" in map(remote.absent.get, lease.draft.records):
+            return "unavailable"
+        if self._kept.get(lease.job[1], {}) is None:
             return "unavailable"
         if (outcome := self._judge(slice_, lease, remote)) != "stored":
             self._jobs.end(lease, outcome)
@@ -175,6 +180,8 @@ class Results:
         old, draft = slice_.stored(key), replace(lease.draft, content=content)
         built = derive(self._primary, slice_, draft, (lease.versions, lease.numbers), old)
         built = with_awaited(built, old, lease.awaited)
+        if values := self._kept.get(key):
+            built = kept_meta.with_values(slice_, built, values)
         # The next build may be hasty too, and so on, so an embedding must come between.
         embeds_first = lease.is_hasty and self._jobs.workers.is_served(slice_.tenant, EMBED)
         children = states.children_to_refresh(slice_, key, is_posted=False, embeds_first=embeds_first)

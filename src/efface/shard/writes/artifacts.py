@@ -10,13 +10,16 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
+from efface.api.limits import ARTIFACT_SUBJECTS
 from efface.api.schemas import WriteStatus
+from efface.base.digests import united
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
 from efface.base.job_states import Job, State, with_job, without_job
 from efface.base.tasks import paced_by
+from efface.bundle.facts import Fact
 from efface.cluster.control.upgrade import erased_before_upgrade
 from efface.engine.cost import STEP_US, words_us
-from efface.engine.lineage.encoding import Numbers, encode
+from efface.engine.lineage.encoding import Numbers, decode, encode
 from efface.engine.lineage.sources import declared_records
 from efface.engine.slice import Slice
 from efface.shard import calls
@@ -25,7 +28,7 @@ from efface.shard.jobs import changes, deleting, states, tallies
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.homes import own_version
 from efface.shard.spread.remote_parents import RemoteParents
-from efface.shard.writes import posted_versions
+from efface.shard.writes import artifact_subjects, hidden, posted_versions
 from efface.shard.writes.budget import WriteBudget
 from efface.shard.writes.cited_revisions import CitedRevisions
 from efface.shard.writes.citing import next_sources
@@ -35,6 +38,7 @@ from efface.shard.writes.updates import body_of, with_detail, writes_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
 DRAFT_PARENTS = 300  # storing an artifact costs about as much as this many parent records
+SUBJECT_US = 100  # to store a hidden record
 CITATION_US = 10  # to check, cite, screen and enter one parent artifact
 
 
@@ -43,17 +47,21 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls
     fence = Fence(primary, call.tenant, call.seen, call.earlier, (draft.key for draft in call.drafts))
     if primary.state.tenants[call.tenant].gone:
         return fence.reply([("erased", None)] * len(call.drafts))
+    call, kept = replace(call, drafts=artifact_subjects.first_drafts(call.drafts)), hidden.Versions()
+    if people := artifact_subjects.people_of(primary, call.drafts):
+        await primary.facts.admit(call.tenant)
+        kept = await hidden.ask_owners(primary, call.tenant, people)
     async with primary.publishing.turn(call.tenant, call.drafts[0].key):
-        outcomes = await _publish_all(primary, call, fence, bereft := list[bytes]())
+        outcomes = await _publish_all(primary, call, fence, kept, bereft := list[bytes]())
     stored = [draft.key for draft, (status, _) in zip(call.drafts, outcomes, strict=False) if status == "stored"]
     await primary.vouched(call.tenant, stored + bereft)
     return fence.reply(outcomes)
 
 
 async def _publish_all(
-    primary: Primary, call: calls.WriteArtifacts, fence: Fence, bereft: list[bytes]
+    primary: Primary, call: calls.WriteArtifacts, fence: Fence, kept: hidden.Versions, bereft: list[bytes]
 ) -> list[calls.Outcome]:
-    """`bereft` gains the artifacts that may have gone with a deleted one."""
+    """`kept` are hidden records of other shards. `bereft` gains the artifacts that may have gone with a deleted one."""
     await primary.writable()
     if primary.is_full or not all(draft.deleted for draft in call.drafts):  # deletions make room
         primary.require_room()
@@ -68,10 +76,11 @@ async def _publish_all(
     outcomes: list[calls.Outcome] = []
     unpaused, fenced, unanswered = 0, set(call.earlier.fenced), set(call.earlier.unanswered)
     budget = WriteBudget(primary, call.tenant)
-    for at, draft in enumerate(call.drafts):
+    for at, sent in enumerate(call.drafts):
         if tenant.gone:
             return [("erased", None)] * len(call.drafts)
         slice_ = primary.slice(call.tenant)
+        draft = artifact_subjects.with_earlier(slice_, sent)
         is_late = fence.refuses(slice_.catalog.heads.get(draft.key)) and not (
             fence.admits_repeat(draft.key) and _undoes_nothing(primary, slice_, draft, remote)
         )
@@ -93,10 +102,11 @@ async def _publish_all(
             await deleting.delete_parentless(primary, call.tenant, below)
             outcomes.append(("stored", None))
         else:
-            outcomes.append(_publish(primary, slice_, draft, remote, cited, fence, call.request))
+            outcomes.append(_publish(primary, slice_, draft, remote, cited, fence, kept, call.request))
         if outcomes[-1][0] == "unavailable":
             unanswered.add(draft.key)
-        budget.spend(parsing := words_us(draft.content.text) if draft.content else 0)
+        parsing = (words_us(draft.content.text) if draft.content else 0) + len(draft.subjects) * SUBJECT_US
+        budget.spend(parsing)
         budget.spend(len(draft.artifacts) * CITATION_US)
         if budget.is_over:
             break
@@ -144,7 +154,7 @@ def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -
     unseen = [Head(key, Kind.RECORD) for key in draft.records] if "unknown_parent" in found else []
     if slice_.context.door.tombstones(slice_.tenant, unseen):  # erased before it ever came
         found.add("erased")
-    if _would_show_erased_address(slice_, draft):
+    if _would_show_erased_address(slice_, draft) or slice_.context.door.erased_people(list(draft.subjects)):
         found.add("erased")
     below = catalog.descendants(draft.key) if draft.artifacts else {}
     for key, version in draft.artifacts:
@@ -160,7 +170,8 @@ def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -
         elif not head.chunks:
             found.add("stale_parent")
     ranking: tuple[WriteStatus, ...] = ("erased", "cycle", "unknown_parent", "stale_parent", "unavailable")
-    return next((status for status in ranking if status in found), None)
+    is_crowded = len(draft.subjects) > ARTIFACT_SUBJECTS
+    return next((status for status in ranking if status in found), "too_many_subjects" if is_crowded else None)
 
 
 def _publish(
@@ -170,25 +181,33 @@ def _publish(
     remote: RemoteParents,
     cited: CitedRevisions,
     fence: Fence,
+    kept: hidden.Versions,
     request: str,
 ) -> calls.Outcome:
     if refusal := _refusal(slice_, draft, remote):
         return refusal, None
-    item = derive(primary, slice_, draft)
+    if lacking := hidden.lacking(slice_, draft.subjects):
+        if not hidden.can_store(slice_, lacking, kept):
+            return "unavailable", None
+        hidden.store(primary, slice_, {person: draft.subjects[person] for person in lacking}, kept)
+    item, facts = derive(primary, slice_, draft), list[Fact]()
+    # Each fact takes a seqno of its own, so that the post outranks whatever a loss makes of that fact.
+    # A repeat needs this one too, since the primary of its first try may have ended before it saved that.
+    if draft.subjects and draft.key in slice_.catalog.heads:
+        facts.append(artifact_subjects.naming_by(item.head, draft.subjects, item.head.seqno))
     if old := _repeated(slice_, item):
-        item = changes.store(primary, slice_, states.with_children(slice_, [states.posted_again(slice_, old, item)]))[
-            -1
-        ]
+        items = states.with_children(slice_, [states.posted_again(slice_, old, item)])
     else:
         if cited.is_behind(slice_, draft):
             item = with_job(item, Job(State.BUILD))
         items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ())]
         items += tallies.raised(slice_, request, is_new_recipe := draft.key not in slice_.catalog.recipes)
-        # The fact takes a seqno of its own, so that the post outranks whatever a loss makes of that fact.
-        facts = [replacement_by(item.head)] * (draft.key in slice_.catalog.children or not is_new_recipe)
+        if draft.key in slice_.catalog.children or not is_new_recipe:
+            facts.append(replacement_by(replace(item.head, seqno=item.head.seqno + len(facts))))
         writes = fence.with_write(writes_of(item), item.head.seqno + len(facts) + len(items), draft.write_digest)
-        item = changes.store(primary, slice_, [*items, with_detail(item, writes=writes)], len(facts))[-1]
-        primary.facts.note(slice_.tenant, facts)
+        items.append(with_detail(item, writes=writes))
+    item = changes.store(primary, slice_, items, len(facts))[-1]
+    primary.facts.note(slice_.tenant, facts)
     fence.passed([item])
     return "stored", item.head.version if item.head.chunks else None
 
@@ -218,7 +237,10 @@ def _overwrites(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, rem
         return not known.deleted
     if not known.version:  # it was only declared, so its first content replaces none
         draft = replace(draft, content=None)
-    return not _refusal(slice_, draft, remote) and not _repeated(slice_, derive(primary, slice_, draft))
+    if _refusal(slice_, draft, remote):
+        return False
+    draft = artifact_subjects.with_earlier(slice_, replace(draft, subjects={}))  # more of them undo nothing
+    return not _repeated(slice_, derive(primary, slice_, draft))
 
 
 def _repeated(slice_: Slice, new: Item) -> Item | None:
@@ -243,7 +265,9 @@ def _repeats(old: Item, new: Item) -> bool:
     if (declared_records(old), before.label, unmarked) != (
         declared_records(new),
         after.label,
-        replace(now, namesakes=was.namesakes, superseded_at=was.superseded_at, posted_over=was.posted_over),
+        replace(
+            now, records=None, namesakes=was.namesakes, superseded_at=was.superseded_at, posted_over=was.posted_over
+        ),
     ):
         return False
     # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
@@ -273,6 +297,10 @@ def derive(
         since = artifact_detail(body_of(old).detail).ancestors_since or old.head.version + (not old.head.chunks)
         if len(former := former_ancestors(slice_, old, numbers, [key for key, _ in artifacts])):
             records, declared = encode(np.append(numbers, former)), records
+    namesakes = b"".join(slice_.namesakes.of(old.head, old.body)) if as_read and old and old.body else b""
+    if draft.subjects:
+        namesakes, declared = united(namesakes, b"".join(draft.subjects)), encode(numbers)
+        records = encode(np.append(decode(records), artifact_subjects.hidden_numbers(slice_.catalog, draft.subjects)))
     sources = next_sources(primary, slice_, draft.key, records, dict(artifacts))
     read = np.asarray(versions, np.uint64)
     order = _order(draft, numbers, [key for key, _ in artifacts])
@@ -288,9 +316,11 @@ def derive(
         meta=draft.meta,
         ancestors_since=since,
         is_sound=bool(erased_before_upgrade(primary.state, slice_.tenant)),
-        namesakes=b"".join(slice_.namesakes.of(old.head, old.body)) if as_read and old and old.body else b"",
+        namesakes=namesakes,
         superseded_at=artifact_detail(old.body.detail).superseded_at if as_read and old and old.body else 0,
         posted_over=posted_versions.packed(draft.records, read) if is_replaceable else b"",
+        subjects=draft.subjects,
+        kept_keys=draft.kept_keys,
     )
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []

@@ -144,6 +144,8 @@ def apply(
     if record.whole and record.whole <= at < record.rest and not event.redacts and _sets_unknown_key(record, event):
         return "too_late", record
     after = _with_vectors(_merged(record, event, at), event, at, replacing=False)
+    if after.values:
+        after = _emptied_if_nobodys(after)
     if (revision := _highest(record.revision, event.revision, floor.shown if floor else None)) != record.revision:
         after = replace(after, revision=revision)
     is_taken = _has_set_any(after, event, at) or after.shown != record.shown
@@ -242,10 +244,14 @@ def _redact(
     values = {part: value for part, value in record.values.items() if part != CHUNKS}  # so that no vector is kept
     before = replace(record, values=values, subjects=event.subjects | kept, revision=revision, redaction=digest)
     after = replace(_merged(before, event, at), has_more_subjects=False)
-    if not after.subjects:  # no person's erasure would reach what such a marker held
-        stamps = {part: stamp for part, stamp in after.stamps.items() if part == LIFE}
-        after = replace(after, values={}, stamps=stamps)
-    return "redacted", after
+    return "redacted", _emptied_if_nobodys(after)
+
+
+def _emptied_if_nobodys(record: Record) -> Record:
+    """No person's erasure would reach what a marker with no subjects held."""
+    if LIFE in record.values or record.subjects or record.has_more_subjects:
+        return record
+    return replace(record, values={}, stamps={part: stamp for part, stamp in record.stamps.items() if part == LIFE})
 
 
 def _merged(record: Record, event: Event, at: Stamp) -> Record:

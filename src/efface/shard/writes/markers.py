@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from efface.base.duties import keep_up
 from efface.base.environment import Environment
+from efface.base.hidden_records import is_hidden
 from efface.base.items import Body, Head, Item, Kind, RecordDetail, encode_detail, record_detail
 from efface.base.tasks import attempt, every, now_s, paced, paced_by
 from efface.bundle.facts import Did, Fact
@@ -159,6 +160,7 @@ class _Forgetting:
             for head in (heads if _has_no_absent_copy(self._primary) else ())
             if head.kind is Kind.RECORD
             and not head.is_lost
+            and not (is_hidden(head) and catalog.lineage.is_used(head.number))  # a post may list it at any moment
             and head.key in catalog.markers
             and catalog.heads[head.key].seqno == head.seqno
             and not (head.key in staying or head.key in catalog.pending or slice_.context.door.is_named(head.key))

@@ -46,6 +46,7 @@ def draft_of(catalog: Catalog, item: Item, body: Body) -> tuple[calls.ArtifactDr
     draft = calls.ArtifactDraft(
         item.head.key, body.id, body.label, detail.recipe, records, artifacts, None, order, meta=meta
     )
+    draft.subjects, draft.kept_keys = detail.subjects, detail.kept_keys
     return draft, living
 
 

@@ -1,0 +1,42 @@
+# Artifacts that name their subjects
+
+## The problem
+
+In a trial with real support messages, each answer was posted with its sources, as the guide said. One repeated the
+asker's name and card number, and outlived her certificate, since her question was no record. A parent record with no
+chunks cured that, but it showed in scans, counts and nightly summaries, and was never removed.
+
+## Options
+
+These were weighed against the code. Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| Subjects on the artifact's head, covered by tombstones as a record's are | Descendants die through lineage, which lists record numbers. An artifact has none, so the graph, both verifiers and the snapshots' purge would each need a second rule. |
+| Only a namesake, as for `profile/ada` | It takes the artifact at once and for good, but leaves its children, which quote it. |
+| A living record with a flag | Every scan, count, job and nightly summary would have to test the flag, and it would need its own way to be forgotten. |
+| A declared parent | Builds would read it, and it would count as a parent that is left, or as one that is deleted. |
+| **A marker in the lineage, and a namesake** | |
+
+A marker is already alive to lineage and absent to every read, moves with its range, and is forgotten once nothing
+descends from it. Lineage could already list records that are no parents, for the sake of `meta`. So the door, the gate,
+the purge and the verifiers are unchanged.
+
+## What it took besides
+
+- **The key is the complement of her digest.** It needs no name and no look-up, and a head shows that it is hidden. A key
+  that shared the digest's first eight bytes would pass for a redacted version of it when erasures are counted.
+- **A marker could not be cited anew before.** Forgetting asks whether it is used, and stamps it some steps later. A post
+  in between would have left an artifact under a marker that snapshots save blank. So the step that stamps or drops a hidden
+  record looks at the lineage again, and a post rewrites one that is stamped.
+- **No link and no description.** Its subject never changes, so the first shard makes its own remote record, and asks the
+  owner only if it has none. On one shard, the marker and the artifact share a commit, and a refused post stores neither.
+- **Gained subjects are facts, and not entries of the log.** The log's pairs last for ever, so after a restore they would
+  give her an artifact that had been deleted and posted anew for somebody else. Facts are ordered with deletions, and
+  lose their subjects to her erasure, which tells a replay to take the older version.
+- **A repeat notes that fact again.** The first try's primary may have committed the post and ended before it saved it.
+
+## What it does not do
+
+A child cites the lineage that its parent had when it was read. So a subject that the parent gains later does not reach
+it. Rewriting every descendant at such a post would be unbounded work.
