@@ -86,7 +86,7 @@ async def test_a_copy_needs_the_word_which_certificates_list_and_which_covers_no
 
 @simulated(speaks=Versions(5, 5))
 async def test_during_an_upgrade_too_the_word_is_logged_before_any_start(shop):
-    need(shop.world.etcd.state.version < c.BundleAdopted.since, "a cluster of an earlier version")
+    need(shop.world.etcd.state.version < SPOKEN.oldest, "a cluster of an earlier version")
     stop_all(shop)
     put_back(shop.bundle, shop.bundle.objects)
     need(await backups.trust(Bundle.of(shop.world.config, shop.bundle)), "a copy")

@@ -1,8 +1,8 @@
 """When the shards copy their writes to the bundle (shard/facts/carbons.py), and which snapshot those copies need."""
 
-from efface.cluster.control.commands import CarbonsBegun
 from efface.cluster.control.fields import StateFields
 
+BEFORE_ARCHIVE_SINCE = 6  # the version from which they are made before the archive is open
 LEAST_NODES = 7  # of which a minority can hold all three disks of a write
 
 
@@ -46,7 +46,7 @@ def archive_for(state: StateFields) -> str:
     snapshots = state.snapshots
     if not are_wanted(state) or snapshots.carbon_key == b"":
         return ""
-    return snapshots.marker or (snapshots.secret if state.tenants and state.version >= CarbonsBegun.since else "")
+    return snapshots.marker or (snapshots.secret if state.tenants and state.version >= BEFORE_ARCHIVE_SINCE else "")
 
 
 def need_snapshot(state: StateFields) -> bool:
