@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import random
+import subprocess
 import sys
 import threading
 import time
@@ -98,6 +99,8 @@ class Operator:
         await self.install(2, NEW)
         assert self.status(0).version == SPOKEN.oldest and not self.status(0).behind
         await self.prove_an_erasure()
+        checked = self.check_restore(old)
+        assert checked.returncode == 0, checked.stderr
 
         await self.install(0, old, swaps_disk=True)
         await self.install(1, old)
@@ -120,6 +123,9 @@ class Operator:
         await self.prove_an_erasure()
         assert not self.complaints()
         await self.put_back_too_late(2)
+        checked = self.check_restore(old)
+        assert checked.returncode == 1 and "a later release wrote it" in checked.stderr, checked.stderr
+        assert "Traceback" not in checked.stderr
 
     @contextlib.asynccontextmanager
     async def stopped(self, node: int, name: str):
@@ -184,6 +190,11 @@ class Operator:
         shortest = min(map(len, heads))
         assert shortest and heads[0][:shortest] == heads[1][:shortest] == heads[2][:shortest]
 
+    def check_restore(self, release: list[str]) -> subprocess.CompletedProcess[str]:
+        lab, home = self._lab, self._lab.client_toml.parent
+        source = f"--snapshots={lab._snapshots}", f"--bundle={lab.bundle}", f"--key={home / 'recovery.key'}"
+        return subprocess.run([*release, "restore", "--check", *source], capture_output=True, text=True, check=False)
+
     def complaints(self) -> list[str]:
         lines = (line for node in range(3) for line in self._lab.log(node).read_text().splitlines())
         return [line for line in lines if '"bug": true' in line or "the process failed" in line]
@@ -225,5 +236,4 @@ def test_no_call_fails_and_every_promise_holds_forward_back_and_forward(tmp_path
             nemesis.note_unhandled_errors()
             uvloop.run(nemesis.scan())
     verdict = judge(History(plan.history))
-    print(verdict.replies, verdict.undecided, verdict.evidence)
     assert not verdict.violations, verdict.examples
