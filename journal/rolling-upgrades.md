@@ -46,3 +46,10 @@ so moving a class is free.
 | **A plain Job for each revision, with its script in the chart** | Chosen. The next revision deletes it, which is what a rollback needs. |
 
 It does not finish the upgrade. That would need an admin's token in the namespace, and would take the way back from the operator.
+
+## The test with the real earlier commit
+
+Three nodes are restarted ten times under the load of `efface chaos`, with two swapped disks and five snapshots. On four cores of a crowded machine it took 108 s,
+and the checkers judged 100,622 replies. An ordinary client beside that load made 754 turns of a write and a read, a fifth of them with an erasure. None failed, and the slowest took 0.40 s.
+
+Two faults of the *earlier* code had to be cured before it could be rolled from. Put back too late, its log process failed in a loop, and its restore ended in a traceback.
