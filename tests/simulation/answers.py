@@ -22,7 +22,7 @@ TENANT = "answers"
 class Answer:
     name: str
     began: int
-    origins: set[str] = field(default_factory=set)  # of all its posts
+    origins: set[str] = field(default_factory=set)  # of all its posts, and perhaps of its parents' posts
     subjects: set[str] = field(default_factory=set)  # of those that were acknowledged
     is_sure: bool = False  # every post was acknowledged, before any erasure or restore could come between
 
@@ -76,9 +76,10 @@ class Answers:
         await self._clients.put_tenant(TENANT, self._clients.world.shape.shards)
 
     async def _post(self) -> None:
-        answer = Answer(self._history.word("a", TENANT), self._history.tick(), is_sure=True)
+        answer = Answer(self._history.word("a", TENANT), self._history.tick())
         read = self._random.sample(self._answers[-4:], min(len(self._answers), self._random.randint(0, 1)))
         parents = [found for each in read if (found := await self._clients.get_artifact(each.name))]
+        answer.origins.update(*(each.origins for each in read if parents))  # a text lacks the subjects of earlier posts
         self._answers.append(answer)
         await self._send(answer, parents)
 
@@ -92,7 +93,8 @@ class Answers:
         articles = [name for name in self._articles[-3:] if history.records[name].acknowledged and rng.random() < 0.5]
         if not (people or articles or artifacts):
             return
-        origins = history.origins_of([*people, *articles, *(word for one in artifacts for word in words_in(one.text))])
+        read = [word for one in artifacts for word in (*words_in(one.text), *one.subjects)]
+        origins = history.origins_of([*people, *articles, *read])
         text = f"{history.word('d', TENANT, origins)} {COMMON}"
         parents = [*map(s.Parent, articles), *(s.Parent(artifact=one.id, version=one.version) for one in artifacts)]
         post = s.Artifact(answer.name, "answer", parents, None, text, vector_of(text), subjects=people)
