@@ -79,7 +79,9 @@ def _start_bucket(machine: Machine) -> None:
     address = machine.plan.bucket if host.startswith("127.") else f":{port}"
     command = ["minio", "server", f"--address={address}", f"--certs-dir={machine.work}/certs", f"{machine.work}/bucket"]
     login = {"MINIO_ROOT_USER": BUCKET, "MINIO_ROOT_PASSWORD": machine.plan.bucket_secret}
-    machine.spawn("bucket", command, None, MINIO_UPDATE="off", MINIO_BROWSER="off", **login)
+    # By default it keeps deleted objects for five minutes, and those of a full load would fill its disk.
+    options = {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_API_DELETE_CLEANUP_INTERVAL": "10s"}
+    machine.spawn("bucket", command, None, **options, **login)
 
 
 async def _has_bucket(machine: Machine) -> bool:

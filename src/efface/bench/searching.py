@@ -33,6 +33,7 @@ REASON_BYTES = 200
 TICK_S = 0.001
 SWEEP_S = 0.1
 LEAST_CONNECTIONS = 8
+SLOW_S, SLOW_CONNECTIONS = 0.1, 48  # A low rate gets enough for searches that take so long, up to so many.
 RECALL_SAMPLES = 4000
 MOST_SCORES = 2e9  # Of one tenant's exact scan: its samples times its chunks.
 MOST_SAMPLED_SHARE = 0.02  # Samples are vector searches, so in the other modes they must stay rare.
@@ -100,7 +101,9 @@ class Searcher(ABC, Generic[Sample]):
         for route, size in zip(self.share.routes, self.plan.workload.sizes.tolist(), strict=True):
             for node in route or range(len(shares)):
                 shares[node] += size / len(route or shares) / self.plan.workload.records
-        return [max(LEAST_CONNECTIONS, math.ceil(self.rate * self.in_flight_s * share)) for share in shares]
+        rates = [self.rate * share for share in shares]
+        wanted = [max(rate * self.in_flight_s, min(rate * SLOW_S, SLOW_CONNECTIONS)) for rate in rates]
+        return [max(LEAST_CONNECTIONS, math.ceil(count)) for count in wanted]
 
     async def run(self, stop: Stop) -> Searched[Sample]:
         keepers = self._pool.keep_connected(self._connections())
