@@ -11,6 +11,7 @@ from efface.cluster.control.indexing import Indexing
 from efface.cluster.control.local_log import LocalLog, Tombstones
 from efface.cluster.control.ring import Ring
 from efface.cluster.control.sieve import Sieve
+from efface.engine.heads import keys_in
 
 rng = random.Random(1)
 
@@ -51,6 +52,7 @@ async def test_look_ups_are_exact_before_the_sieve_is_filled_while_it_grows_and_
 
     def check():
         asked, through = [*first, *digests(50), bytes(16)], rng.randint(0, node.log.tip().position)
+        assert node.reader.may_have(keys_in(b"".join(first))).all()
         for position in through, 10**9:
             assert node.reader.among(asked, position) == {each for each, at in first.items() if at <= position}
 

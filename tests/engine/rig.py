@@ -14,6 +14,7 @@ from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Rec
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog, Tombstones
 from efface.cluster.control.model import Tenant
+from efface.cluster.control.sieve import Sieve
 from efface.cluster.control.state import ClusterState
 from efface.engine.door import Door
 from efface.engine.index.arena import create_arena
@@ -55,13 +56,16 @@ def child(name: str, parent: Item) -> Item:
 class Rig:
     def __init__(self, key: bytes | None = None) -> None:
         db, self.disk, self.failures = apsw.Connection(":memory:"), MemoryDisk(), []
-        self._log, self.state = LocalLog(db), ClusterState(tenants={TENANT: Tenant(b"")})
+        sieve = Sieve(memoryview(bytearray(64 << 10)))
+        sieve.clear(0)
+        sieve.publish()
+        self._log, self.state = LocalLog(db, sieve), ClusterState(tenants={TENANT: Tenant(b"")})
         self._arena = create_arena(1, 1, 64)
         self._reader = IndexReader(self._arena, 0, ChunkReader(self.disk, Cipher(key)))
         board = SharedCounters(bytearray(BOARD_BYTES), 1)
         env = SimpleNamespace(disk=self.disk, metrics=Counter(), board=board, digests=Digests(bytes(32)), node="n1")
         env.pace = SimpleNamespace(run=lambda work: work)
-        heap, self.door = IndexHeap(self._arena, 0, self.disk.run), Door(self.state, Tombstones(db))
+        heap, self.door = IndexHeap(self._arena, 0, self.disk.run), Door(self.state, Tombstones(db, sieve))
         context = EngineContext(
             env, self.state, self.door, Cipher(key), heap, "shards", lambda _: None, lambda *f: self.failures.append(f)
         )

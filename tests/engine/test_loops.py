@@ -46,7 +46,7 @@ def test_a_mangled_lineage_is_refused_or_decodes_as_it_does_without_c():
         (loops.living_keys_at, (TABLE, array("q", [0, -1]))),
         (loops.hide_rows, (TABLE, WORDS, IDS, WORDS, array("q", [1]))),
         (loops.count_records, (TABLE, IDS, array("q", [1]), 1)),
-        (loops.find_digests, (TABLE, IDS, IDS, bytes(15), WORDS, WIDTH, 1)),
+        (loops.find_digests, (TABLE, IDS, IDS, bytes(15), WORDS, b"", WIDTH, 1)),
         (loops.rows_of_keys, (TABLE, IDS, IDS, [bytes(15)], 1)),
         (loops.rows_of_keys, (TABLE, IDS, IDS, (bytes(16),), 1)),
         (loops.places_of, (IDS, None)),

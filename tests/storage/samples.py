@@ -3,10 +3,13 @@
 import hashlib
 import random
 
+from msgspec.structs import fields
+
 from efface.base.disk import Disk
 from efface.base.items import Body, Chunk, Head, Item, Kind
 from efface.engine.lineage.encoding import encode
 from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.index_frames import IndexFrame
 from efface.engine.storage.segment_store import SegmentStore, Stored
 from efface.engine.storage.survey import Framed
@@ -64,11 +67,22 @@ def frames_of(items: list[Item]) -> list[IndexFrame | None]:
     return [frame_of(item.head) if item.body and item.body.chunks else None for item in items]
 
 
+def each_frame(columns: FrameColumns) -> list[IndexFrame]:
+    def column(name: str, kind: type) -> list:
+        if kind is int:
+            return columns.numbers(name).tolist()
+        some = dict(columns.each(name))
+        assert b"".join(some.values()) == columns.joined(name)
+        return [some.get(at, b"") for at in range(len(columns))]
+
+    return list(map(IndexFrame, *(column(field.name, field.type) for field in fields(IndexFrame))))
+
+
 def steps_of(store: SegmentStore, disk: Disk) -> list[Stored | Framed]:
     return [
         step
         for segment in store.loader.begin()
-        for step in store.loader.load_segment(segment, segment.read_front(disk))
+        for step in store.loader.load_segment(segment, store.loader.survey(segment, store.loader.read_front(segment)))
     ]
 
 

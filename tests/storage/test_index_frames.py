@@ -22,6 +22,7 @@ from tests.storage.samples import (
     by_key,
     contents,
     digest,
+    each_frame,
     frames_of,
     index_marker,
     record,
@@ -79,10 +80,10 @@ async def test_a_start_gets_heads_inputs_locators_and_list_numbers_without_the_c
         if not isinstance(loaded, Framed):
             assert loaded[0] == summary("s", [1])
             continue
-        expected = [items.pop(frame.key) for frame in loaded.frames]
+        expected = list(map(items.pop, keys := loaded.heads.keys.tolist()))
         assert loaded.heads.each() == [item.head for item in expected]
-        assert [replace(frame, locators=b"") for frame in loaded.frames] == frames_of(expected)
-        if loaded.frames and layout.serial_of(store._place(loaded.frames[0].key)[0]) == active:
+        assert [replace(frame, locators=b"") for frame in each_frame(loaded.frames)] == frames_of(expected)
+        if loaded.frames and layout.serial_of(store._place(keys[0])[0]) == active:
             assert (loaded.whereabouts.list_numbers.trainings == NO_TRAINING).all()
         elif loaded.frames:
             wanted = numbers_of(loaded.heads.keys, loaded.heads.fields["chunks"])
@@ -192,3 +193,16 @@ async def test_torn_records_with_index_frames_are_cut_off_in_files_that_must_not
     before = contents(disk)
     assert set(reopen(Overlay(disk))[1]) == set(map(digest, (1, 3, 5, "s")))
     assert contents(disk) == before
+
+
+async def test_unused_slots_take_no_disk_and_a_start_reads_no_hole(tmp_path):
+    store, _ = reopen(disk := RealDisk(tmp_path))
+    put(store, *map(sample, range(1, 4200)))
+    await store.sync()
+    last = store.segments[-1]
+    used = layout.slot_offset(last.slots) + last.index_end - last.start + last.content_bytes
+    assert last.slots < last.capacity / 2 and 512 * (tmp_path / last.path).stat().st_blocks < used + 32_768
+    sizes, read = [], disk.read
+    disk.read = lambda *where: (data := read(*where), sizes.append(len(data)))[0]
+    steps_of(SegmentStore(disk, FOLDER, PLAIN), disk)
+    assert sum(sizes) < sum(64 * each.slots + each.index_end - each.start + 65_536 for each in store.segments)

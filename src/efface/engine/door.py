@@ -8,6 +8,7 @@ a tombstone either here or in the slice, never in neither.
 from collections.abc import Callable, Iterable, Sequence
 from typing import Protocol
 
+import numpy as np
 from msgspec.structs import replace
 
 from efface.base.digests import united, unpack
@@ -18,7 +19,7 @@ from efface.cluster.control.state import ClusterState
 from efface.cluster.control.upgrade import erased_before_upgrade
 from efface.engine.catalog import DeadNumbers
 from efface.engine.coverage import causes, covers, digests_of
-from efface.engine.heads import Heads, Mask, among
+from efface.engine.heads import Heads, Listed, Mask, among
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.lineage.graph import LineageGraph
 from efface.engine.lineage.sources import for_stub, parent_numbers
@@ -71,28 +72,32 @@ class Door:
         digests = {digest for head in heads for digest in digests_of(head)}
         # A remote record with no number has no subjects or descendants. Only nodes with old files would find it dead.
         keys = [head.key for head in heads if head.number or head.subjects or head.kind is not Kind.REMOTE_RECORD]
-        return self._erased(tenant, digests, keys)
+        return self._erased(tenant, digests, keys, digests)
 
     def stops(self, inside: Surroundings, heads: Heads) -> Mask:
         """Which of these living records `screen` must see. It would let the others through as they are."""
-        keys = heads.keys.tolist()
-        stopped = among(keys, self.gained_subjects(inside, keys))
+        stopped, keys = np.zeros(len(heads), bool), Listed(heads.keys)
+        found = set(self.gained_subjects(inside, keys))
         if self._state.tenants[inside.tenant].erased_at:
-            subjects = heads.subjects.tolist()
-            erased = self._erased(inside.tenant, {*keys, *subjects}, keys)
-            stopped |= among(keys, erased)
-            stopped[heads.owners()[among(subjects, erased)]] = True
-        return stopped
+            digests = np.concatenate([heads.keys, heads.subjects])
+            sifted = set(digests[self.logged.may_have(digests)].tolist())
+            if erased := self._erased(inside.tenant, Listed(digests), keys, sifted):
+                stopped[heads.owners()[among(heads.subjects.tolist(), erased)]] = True
+                found |= erased
+        return stopped | among(heads.keys.tolist(), found) if found else stopped
 
-    def _erased(self, tenant: bytes, digests: set[bytes], keys: list[bytes]) -> set[bytes]:
+    def _erased(
+        self, tenant: bytes, digests: Iterable[bytes], keys: Iterable[bytes], sifted: Iterable[bytes]
+    ) -> set[bytes]:
+        """`sifted` has at least those of the digests that have a tombstone of their own."""
         if self._state.tenants[tenant].gone:
-            return digests
-        erased = self.logged.among(list(digests), self._state.position)
+            return set(digests)
+        erased = self.logged.among(list(sifted), self._state.position)
         if self._state.tenants[tenant].redacted_at:
             erased |= self.logged.redactions.retired(digests, self._state.position)
         links = self._state.links.get(tenant)
         if through := self._state.position if self.has_old_files else self._state.losses.latest_at:
-            erased |= self.logged.reached(keys, through)
+            erased |= self.logged.reached(list(keys), through)
         return erased.union(filter(links.struck.__contains__, digests)) if links and links.struck else erased
 
     def redactions(self, tenant: bytes, keys: Iterable[bytes]) -> dict[bytes, Redaction]:
@@ -137,7 +142,7 @@ class Door:
         erased = self._erased_among(subjects)
         return {key: b"".join(s for s in unpack(packed) if s not in erased) for key, packed in subjects.items()}
 
-    def gained_subjects(self, inside: Surroundings, keys: Sequence[bytes]) -> dict[bytes, bytes]:
+    def gained_subjects(self, inside: Surroundings, keys: Iterable[bytes]) -> dict[bytes, bytes]:
         """By record, the subjects that were logged before its shard last went back to a snapshot or to old folders.
 
         Old folders get none whose erasure was proven before any loss had come since it was logged. That erasure
@@ -145,7 +150,7 @@ class Door:
         """
         losses = self._state.losses
         reloaded_at, through = losses.reloaded_at.get(inside.shard, 0), losses.went_back_at(inside.shard)
-        pairs, spent = self.logged.subjects(keys, through) if through else [], set[tuple[bytes, bytes, int]]()
+        pairs, spent = self.logged.subjects(list(keys), through) if through else [], set[tuple[bytes, bytes, int]]()
         for start in losses.trusted_starts:
             since = [pair for pair in pairs if max(reloaded_at, start.whole_since) < pair[2] <= start.position]
             proven = self.logged.among([subject for _, subject, _ in since], start.proven_through)

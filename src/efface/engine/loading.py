@@ -12,7 +12,6 @@ from functools import partial
 
 import numpy as np
 
-from efface.base.disk import Disk
 from efface.base.items import Kind
 from efface.base.tasks import paced
 from efface.engine.cost import STEP_US
@@ -20,14 +19,16 @@ from efface.engine.heads import Rows, distinct
 from efface.engine.index.batch import Fine
 from efface.engine.slice import STEP_ITEMS, Slice, cost_us
 from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.index_frames import NO_TRAINING, wants_index_frame
-from efface.engine.storage.segment import Segment
-from efface.engine.storage.survey import Framed
+from efface.engine.storage.segment import Front, Segment
+from efface.engine.storage.survey import Framed, Survey
 from efface.engine.unconfirmed import Stored
 
 LEAST_SURVEYED_SLOTS = 32  # the records of a smaller segment are parsed sooner than its arrays are set up
+_MOST_KEPT_BYTES = 32 << 20  # of surveys, between the census and the load. The rest are made twice
 _READ_AHEAD = 4  # segments
-_READ_ON_A_THREAD_BYTES = 256 << 10
+_READ_ON_A_THREAD_SLOTS = 2048
 
 
 async def load(slice_: Slice, is_doubted: bool = False) -> None:
@@ -100,19 +101,21 @@ class _Loading:
         self._disk, self._metrics = slice_.context.env.disk, slice_.context.env.metrics
         self._read: list[Stored] = []  # and not yet entered
         self._cost_us = 0
+        self._kept: dict[Segment, Survey | None] = {}  # from the census
         self._with_old_meta: list[bytes] = []
 
     async def run(self, is_doubted: bool) -> None:
-        index, segments = self._index, self._loader.begin()
+        index, segments = self._index, self._loader.begin(is_doubted)
         surveyed = [
             each for each in segments if each.index_room and each.slots >= LEAST_SURVEYED_SLOTS and not is_doubted
         ]
         listed = await self._take_census(surveyed) if surveyed else {}
         building: asyncio.Future[bool] | None = None  # training takes a thread, and reading need not wait for it
-        async with aclosing(_fronts(self._disk, surveyed)) as fronts:
+        async with aclosing(self._surveys([each for each in surveyed if each not in self._kept])) as surveys:
             for done, segment in enumerate(segments, 1):
-                front = await anext(fronts) if segment in listed else b""
-                for _ in () if self._slice.closed else self._steps(segment, front, done == len(segments)):
+                is_read_again = segment in listed and segment not in self._kept
+                survey = await anext(surveys) if is_read_again else self._kept.pop(segment, None)
+                for _ in () if self._slice.closed else self._steps(segment, survey, done == len(segments)):
                     if (building is None or building.done()) and index.due:
                         if building:
                             building.result()
@@ -131,9 +134,9 @@ class _Loading:
             if trainings <= index.trainings:
                 segment.listed_by, segment.listed_slots = index.trainings, slots
 
-    def _steps(self, segment: Segment, front: bytes, is_last: bool) -> Iterator[None]:
+    def _steps(self, segment: Segment, survey: Survey | None, is_last: bool) -> Iterator[None]:
         """Each step's items meet the door and enter in one turn of the loop."""
-        for found in self._loader.load_segment(segment, front):
+        for found in self._loader.load_segment(segment, survey):
             if isinstance(found, Framed):
                 left = self._enter_framed(found)
                 yield
@@ -152,9 +155,10 @@ class _Loading:
         slice_, passing = self._slice, self._slice.passing(framed.heads, framed.frames)
         slice_.enter_framed(framed.only(passing))
         self._metrics['efface_start_items_total{from="index_frame"}'] += int(np.count_nonzero(passing))
-        left = [framed.frames[at] for at in np.flatnonzero(~passing).tolist()]
-        self._loader.note_unframed([frame.key for frame in left if frame.parser != slice_.parser], is_stale=True)
-        return [frame.key for frame in left]
+        keys = framed.heads.keys
+        self._loader.note_unframed(keys[framed.frames.numbers("parser") != slice_.parser].tolist(), is_stale=True)
+        left: list[bytes] = keys[~passing].tolist()
+        return left
 
     def _enter_read(self) -> None:
         stored, self._read, self._cost_us = self._read, [], 0
@@ -191,15 +195,18 @@ class _Loading:
         """
         census: dict[int, Rows] = {}
         listed, items, rows, dim = {segment: (set[int](), 0) for segment in segments}, 0, 0, 0
-        async with aclosing(_fronts(self._disk, segments)) as fronts:
+        kept_bytes = 0
+        async with aclosing(self._surveys(segments)) as surveys:
             for segment in segments:
-                survey = self._loader.survey(segment, await anext(fronts))
+                survey = await anext(surveys)
+                if (kept_bytes := kept_bytes + (survey.nbytes if survey else 0)) <= _MOST_KEPT_BYTES:
+                    self._kept[segment] = survey
                 if survey is None or not len(framed := survey.is_framed.nonzero()[0]):
                     continue
                 items += len(framed)
-                if not (newest := survey.region(framed[-1:]).frames()[0]) or not self._slice.are_current([newest]):
+                if not self._slice.are_current(newest := FrameColumns.of(survey.region(framed[-1:]).opened()))[0]:
                     continue
-                numbers, dim = survey.region(framed).list_numbers(), newest.dim
+                numbers, dim = survey.region(framed).list_numbers(), int(newest.numbers("dim")[0])
                 rows += len(numbers.lists)
                 trainings = set(distinct(numbers.trainings).tolist()) - {NO_TRAINING}
                 listed[segment] = trainings, round(len(survey.slots) * np.mean(numbers.trainings != NO_TRAINING))
@@ -212,18 +219,18 @@ class _Loading:
             await self._index.begin_restoring(census, max(1, rows / items), dim)
         return listed
 
-
-async def _fronts(disk: Disk, segments: list[Segment]) -> AsyncGenerator[bytes, None]:
-    large = deque(segment for segment in segments if segment.content_start > _READ_ON_A_THREAD_BYTES)
-    reads: dict[Segment, asyncio.Future[bytes]] = {}
-    try:
-        for segment in segments:
-            while large and len(reads) < _READ_AHEAD:
-                later = large.popleft()
-                reads[later] = asyncio.ensure_future(disk.run(partial(later.read_front, disk)))
-            await asyncio.sleep(0)
-            yield await reads.pop(segment) if segment in reads else segment.read_front(disk)
-    finally:
-        for unused in reads.values():
-            if not unused.cancel() and not unused.cancelled():
-                unused.exception()
+    async def _surveys(self, segments: list[Segment]) -> AsyncGenerator[Survey | None, None]:
+        loader, reads = self._loader, dict[Segment, asyncio.Future[Front]]()
+        large = deque(segment for segment in segments if segment.slots > _READ_ON_A_THREAD_SLOTS)
+        try:
+            for segment in segments:
+                while large and len(reads) < _READ_AHEAD:
+                    later = large.popleft()
+                    reads[later] = asyncio.ensure_future(self._disk.run(partial(loader.read_front, later)))
+                await asyncio.sleep(0)
+                front = await reads.pop(segment) if segment in reads else loader.read_front(segment)
+                yield loader.survey(segment, front)
+        finally:
+            for unused in reads.values():
+                if not unused.cancel() and not unused.cancelled():
+                    unused.exception()

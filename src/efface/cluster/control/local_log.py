@@ -194,7 +194,7 @@ class Tombstones:
     """The other processes' view of the archive. It is never behind what they have applied."""
 
     def __init__(self, db: apsw.Connection, sieve: Sieve = _NO_SIEVE) -> None:
-        self._db, self._sieve = db, sieve
+        self._db, self._sieve, self.may_have = db, sieve, sieve.may_have
         self.redactions = redactions.Redactions(db)
 
     @classmethod

@@ -9,12 +9,19 @@ import struct
 from collections.abc import Iterable, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 TOMBSTONES_A_WORD = 4  # at most, until the filter has all its memory. It then passes one other digest in 200
 
 _HALVES = struct.Struct("<QQ")
 _TWO_BITS = [1 << (choice & 63) | 1 << (choice >> 6) for choice in range(4096)]
 _TWO_BITS_ARRAY = np.array(_TWO_BITS, np.uint64)
+
+
+def _places_and_bits(packed: bytes, words: int) -> tuple[NDArray[np.int64], NDArray[np.uint64]]:
+    low, high = np.frombuffer(packed, "<u8").reshape(-1, 2).T
+    first, second = (high & 4095).view(np.int64), (high >> 52).view(np.int64)
+    return (low % words).view(np.int64), _TWO_BITS_ARRAY.take(first) | _TWO_BITS_ARRAY.take(second)
 
 
 class Sieve:
@@ -42,6 +49,15 @@ class Sieve:
                     doubtful.append(digest)
         return (known, doubtful) if self._head[0] == words else ({}, digests)
 
+    def may_have(self, digests: NDArray[np.void]) -> NDArray[np.bool_]:
+        """False for most of a column's digests that are not erased, and for none that is."""
+        if self._slots and (words := self._head[0]):
+            places, bits = _places_and_bits(digests.tobytes(), words)
+            passes: NDArray[np.bool_] = np.frombuffer(self._filter, np.uint64).take(places) & bits == bits
+            if self._head[0] == words:
+                return passes
+        return np.ones(len(digests), bool)
+
     # The log process
 
     def add(self, digests: Iterable[bytes], position: int) -> None:
@@ -62,10 +78,9 @@ class Sieve:
         np.frombuffer(self._filter, np.uint64, self._words).fill(0)
 
     def fill(self, packed: bytes) -> None:
-        low, high = np.frombuffer(packed, "<u8").reshape(-1, 2).T
-        bits = _TWO_BITS_ARRAY[high & 4095] | _TWO_BITS_ARRAY[high >> 52]
-        np.bitwise_or.at(np.frombuffer(self._filter, np.uint64), (low % self._words).view(np.int64), bits)
-        self._count += len(low)
+        places, bits = _places_and_bits(packed, self._words)
+        np.bitwise_or.at(np.frombuffer(self._filter, np.uint64), places, bits)
+        self._count += len(places)
 
     def publish(self) -> None:
         self._head[0] = self._words

@@ -75,7 +75,7 @@ class Postings:
         self._merge_small()
         times = max(1, min(_MOST_OPEN_POSTINGS // batch.most_postings, self._rows.taken // (2 * batch.rows)))
         documents = max(batch.rows, min(lib.OPEN_DOCS, 2 * times * batch.rows))
-        self.open = OpenRun(self._blocks, documents, times * batch.most_postings, (2 * times - 1) * batch.value_count)
+        self.open = OpenRun(self._blocks, documents, times * batch.most_postings, (2 * times - 1) * len(batch.values))
         self._give_place(self.open)
         return self.open
 

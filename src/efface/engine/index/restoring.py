@@ -10,11 +10,10 @@ from zlib import crc32
 
 import numpy as np
 
-from efface.engine.heads import spans
 from efface.engine.index.arena import LINE
 from efface.engine.index.calibration import Rule
 from efface.engine.index.heap import STEP_BYTES, Blocks
-from efface.engine.index.kernel import Array
+from efface.engine.index.kernel import Array, Pointer, lib, u16, u32
 from efface.engine.index.lanes import LANES, Code, lanes_at, masks_of
 from efface.engine.index.lists import Centroids, Layout, Lists
 from efface.engine.index.rows import MOST_ROWS
@@ -69,6 +68,7 @@ class Restoring:
         self._room = np.pad(sizes, (0, max(0, self._count + 1 - len(sizes))))[: self._count + 1]
         self._starts = np.append(0, np.cumsum(-(-self._room // LANES)))
         self._sizes = np.zeros_like(self._room)
+        self._cursors = (LANES * self._starts[:-1]).astype(np.uint32)
         self.expected_rows = int(self._room.sum())
         self._at = blocks.take(int(self._starts[-1]) * code.lines * LINE)
 
@@ -76,21 +76,17 @@ class Restoring:
     def planned_rows(self) -> int:
         return bisect_left(range(MOST_ROWS), self._count, key=lambda rows: lists_for(rows, self.code))
 
-    def has_room(self, homes: Array) -> bool:
+    def reserve(self, homes: Array) -> bool:
+        """Room for rows that `scatter` is given next. False if there is none."""
         coming = np.bincount(homes, minlength=len(self._room))
-        return len(coming) == len(self._room) and bool((self._sizes + coming <= self._room).all())
-
-    def scatter(self, codes: bytes, numbers: Array, homes: Array) -> None:
-        code, lanes = self.code, int(self._starts[-1]) * LANES
-        order, coming = homes.argsort(kind="stable"), np.bincount(homes, minlength=len(self._room))
-        places = np.empty(len(homes), np.intp)
-        places[order] = spans(LANES * self._starts[:-1] + self._sizes, coming)
-        tagged = np.frombuffer(codes, np.uint32).copy()
-        tagged[:: code.lines] |= numbers << 8
-        whole = np.dtype((np.void, 4 * code.lines))
-        self._blocks.arena.array(self._at, lanes, whole)[places] = tagged.view(whole)
-        tagged.fill(0)
+        if len(coming) > len(self._room) or (self._sizes + coming > self._room).any():
+            return False
         self._sizes += coming
+        return True
+
+    def scatter(self, codes: bytes | bytearray, numbers: Pointer, homes: Array) -> None:
+        slab = u32(self._blocks.arena.array(self._at, int(self._starts[-1]) * LANES * self.code.lines, np.uint32))
+        lib.scatter_codes(slab, u32(self._cursors), u16(homes), numbers, len(homes), u32(codes), self.code.lines)
         self.expected_rows -= len(homes)
 
     def lists(self) -> Lists | None:

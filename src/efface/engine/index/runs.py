@@ -18,7 +18,7 @@ from efface.engine.index.heap import Blocks
 from efface.engine.index.kernel import Array, Pointer, ffi, lib, u32, u64
 from efface.engine.index.rows import MOST_ROWS, Rows
 from efface.engine.index.terms import END_OF_CHUNK
-from efface.engine.index.values import OPEN_ENTRY, Values, open_entries, rewrite_values
+from efface.engine.index.values import OPEN_ENTRY, Values, open_entry, rewrite_values
 
 RUN_FORMAT, RUN_POINTER = struct.Struct("2Q8I"), ffi.typeof("Run *")
 _TERM_BYTES = 12
@@ -73,19 +73,18 @@ class OpenRun:
         return (
             self.documents + batch.rows <= self.most_documents
             and self.postings + batch.most_postings <= self.room
-            and self.values + batch.value_count <= self.most_values
+            and self.values + len(batch.values) <= self.most_values
         )
 
     def append(
         self, arena: Arena, run: Pointer, batch: Batch, rows: Rows, numbers: Pointer, homes: Pointer, place: int
     ) -> None:
         """`run` points to a copy of `packed`, which is brought up to date last."""
-        if batch.value_count:
-            firsts = accumulate(batch.chunk_counts, initial=self.documents)
-            entries = b"".join(map(open_entries, batch.values, firsts))
+        if batch.values:
+            entries = b"".join(map(open_entry, batch.values, map(self.documents.__add__, batch.value_rows)))
             start = self.values_at + self.values * OPEN_ENTRY.itemsize
-            arena.bytes[start : start + batch.value_count * OPEN_ENTRY.itemsize] = entries
-            run.values = self.values = self.values + batch.value_count
+            arena.bytes[start : start + len(entries)] = entries
+            run.values = self.values = self.values + len(batch.values)
         words = batch.words, batch.tags, batch.tag_counts, arena.seed
         lib.append_words(arena.base, run, *words, rows.pointer, numbers, batch.rows, homes, place)
         self.documents, self.postings = run.filled, run.postings

@@ -14,7 +14,7 @@ from efface.engine.index.kernel import Array, lib
 
 _ENTRIES = {width: np.dtype([("value", f"S{width}"), ("end", "u4")]) for width in range(4, lib.VALUE_BYTES + 1, 4)}
 OPEN_ENTRY = _ENTRIES[lib.VALUE_BYTES]
-_pack_open = struct.Struct(f"{lib.VALUE_BYTES}sI").pack
+open_entry = struct.Struct(f"{lib.VALUE_BYTES}sI").pack  # of a value and its document
 _MOST_UNSORTED = 256
 
 
@@ -35,11 +35,6 @@ class Values(NamedTuple):
 
     def holders_in(self, arena: Arena) -> Array:
         return arena.array(self.at + self.distinct * (self.width + 4), self.holders, np.uint16)
-
-
-def open_entries(values: bytes, document: int) -> bytes:
-    """Of an item's values, each of which a zero ends."""
-    return b"".join([_pack_open(value, document) for value in values.split(b"\0")[:-1]])
 
 
 def _write_sorted(arena: Arena, at: int, values: Array, ends: Array, holders: Array) -> Values:

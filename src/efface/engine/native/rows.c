@@ -40,6 +40,16 @@ void write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items,
         }
 }
 
+/* Copies each row's code to the place that its home's cursor names, in a slab of codes that lie end to end. */
+void scatter_codes(uint32_t *slab, uint32_t *cursors, const uint16_t *homes, const uint32_t *numbers, uint32_t count,
+                   const uint32_t *codes, uint32_t lines) {
+    FOR(i, count) {
+        if (i + 16 < count) fetch((char *)(slab + (size_t)cursors[homes[i + 16]] * lines), MIN(4 * lines, 256));
+        uint32_t *to = memcpy(slab + (size_t)cursors[homes[i]]++ * lines, codes + i * lines, 4 * lines);
+        *to = numbers[i] << 8 | *to % 256;
+    }
+}
+
 /* Brings rows that are on disk into memory. `hits` has a line for each. */
 void write_payloads(char *arena, Offset payload, Row *rows, const uint32_t *numbers, uint32_t count,
                     const char *vectors, uint32_t dim, const float *signs, const char *hits) {

@@ -7,11 +7,18 @@ from collections.abc import Callable, Iterator
 from itertools import count, repeat
 from zlib import crc32
 
+import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import ciphers
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from numpy.typing import NDArray
 
 NONCE_BYTES = 12
+
+
+def at_any_byte(data: bytes | bytearray, size: int) -> NDArray[np.void]:
+    """Its item `n` is the `size` bytes from byte `n` on, so that many nonces can be picked at once."""
+    return np.ndarray(max(0, len(data) - size + 1), (np.void, size), data, strides=1)
 
 
 class _Checksummed:
@@ -51,6 +58,18 @@ class Cipher:
         self.entropy, self.tag_bytes = entropy, 4 if key is None else 16  # what sealing adds
         # Tells a wrong key from damage, which would be shredded.
         self.fingerprint = bytes(8) if key is None else hmac.digest(key, b"efface-shelf-key-v1", "sha256")[:8]
+
+    def open_all(self, data: bytes, starts: NDArray[np.integer], ends: NDArray[np.integer]) -> list[bytes]:
+        """Each of these ranges is a nonce and what was sealed with it. Empty for each that is bad."""
+        nonces = at_any_byte(data, NONCE_BYTES)[starts].tolist()
+        boxes = map(data.__getitem__, map(slice, (starts + NONCE_BYTES).tolist(), ends.tolist()))
+        opening, opened = map(self.open, nonces, boxes, repeat(None)), list[bytes]()
+        while True:
+            try:
+                opened.extend(opening)
+                return opened
+            except InvalidTag:
+                opened.append(b"")
 
     def nonces(self) -> Iterator[bytes]:
         """Counts up from a fresh random point. Nothing stored feeds into it, so an old disk cannot repeat a nonce."""

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from efface.base.items import Item, Kind
 from efface.engine.heads import Mask, spans
-from efface.engine.storage.cipher import NONCE_BYTES, Cipher
+from efface.engine.storage.cipher import NONCE_BYTES, Cipher, at_any_byte
 from efface.engine.storage.frames import Locators
 
 LEAST_FRAMED_DIM = 64  # A frame repeats the words, so with long texts and narrower vectors it would double the files.
@@ -61,7 +61,6 @@ class Whereabouts(NamedTuple):
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(IndexFrame).decode
-_decode_all = msgspec.msgpack.Decoder(list[IndexFrame]).decode
 
 
 def wants_index_frame(item: Item, items_in_slice: int = 0) -> bool:
@@ -88,11 +87,6 @@ def blank_list_numbers(chunks: int) -> bytes:
     return bytes(-(-chunks // _CHUNKS_A_BLOCK) * _LISTED.itemsize)
 
 
-def decode_frames(plain: list[bytes]) -> list[IndexFrame]:
-    """As one array, for half of what a call for each costs."""
-    return _decode_all(b"".join([b"\xdd" + len(plain).to_bytes(4), *plain]))
-
-
 def pack_index_frame(frame: IndexFrame, locators: Locators, origin: int, cipher: Cipher, nonce: bytes) -> bytes:
     """With blank list numbers."""
     frame.locators = array("I", [each - origin for each in locators]).tobytes()
@@ -108,17 +102,12 @@ def unpack_index_frame(packed: bytes, chunks: int, cipher: Cipher) -> IndexFrame
         return None
 
 
-def at_any_byte(data: bytes | bytearray, size: int) -> NDArray[np.void]:
-    """Its item `n` is the `size` bytes from byte `n` on, so that many nonces can be picked at once."""
-    return np.ndarray(max(0, len(data) - size + 1), (np.void, size), data, strides=1)
-
-
 class IndexRegion:
-    """Some index frames of one segment. `front` is the file up to their end, and `slots` are those that name them."""
+    """Some index frames of one segment. `room` is the file from `at` to their end, and `slots` name them."""
 
-    def __init__(self, front: bytes | bytearray, segment: int, slots: NDArray[np.void], cipher: Cipher) -> None:
-        self._front, self._segment, self._cipher = front, segment, cipher
-        self._chunks, self._starts = slots["number"].astype(np.intp), slots["offset"].astype(np.intp)
+    def __init__(self, room: bytes | bytearray, at: int, segment: int, slots: NDArray[np.void], cipher: Cipher) -> None:
+        self._room, self._salt, self._cipher = room, at + segment * 0x9E3779B1, cipher
+        self._chunks, self._starts = slots["number"].astype(np.intp), slots["offset"].astype(np.intp) - at
         self._blocks = -(-self._chunks // _CHUNKS_A_BLOCK)
         self._sealed_ends = self._starts + slots["length"] - self._blocks * _LISTED.itemsize
 
@@ -133,36 +122,31 @@ class IndexRegion:
         return holds
 
     def opened(self) -> list[bytes]:
-        """Raises InvalidTag."""
-        boxes = map(slice, (self._starts + NONCE_BYTES).tolist(), self._sealed_ends.tolist())
-        nonces = at_any_byte(self._front, NONCE_BYTES)[self._starts].tolist()
-        return list(map(self._cipher.open, nonces, map(bytes(self._front).__getitem__, boxes), repeat(None)))
+        """Empty for each that is bad."""
+        return self._cipher.open_all(bytes(self._room), self._starts, self._sealed_ends)
 
     def frames(self) -> list[IndexFrame | None]:
-        """None for each that is bad."""
-        try:
-            return list(decode_frames(self.opened()))
-        except (InvalidTag, msgspec.DecodeError):
-            ends = self._sealed_ends + self._blocks * _LISTED.itemsize
-            packed = map(bytes(self._front).__getitem__, map(slice, self._starts.tolist(), ends.tolist()))
-            return list(map(unpack_index_frame, packed, self._chunks.tolist(), repeat(self._cipher)))
+        """One by one, for verification. None for each that is bad."""
+        ends = self._sealed_ends + self._blocks * _LISTED.itemsize
+        packed = map(bytes(self._room).__getitem__, map(slice, self._starts.tolist(), ends.tolist()))
+        return list(map(unpack_index_frame, packed, self._chunks.tolist(), repeat(self._cipher)))
 
     def _list_places(self) -> tuple[NDArray[np.intp], NDArray[np.uint32], NDArray[np.intp]]:
         """The offset of each block, what it calls its place, and the place of each chunk among the blocks' fours."""
         within = spans(np.zeros_like(self._blocks), self._blocks)
         offsets = self._sealed_ends.repeat(self._blocks) + within * _LISTED.itemsize
-        places = (offsets + self._segment * 0x9E3779B1).astype(np.uint32)
+        places = (offsets + self._salt).astype(np.uint32)
         return offsets, places, spans((self._blocks.cumsum() - self._blocks) * _CHUNKS_A_BLOCK, self._chunks)
 
     def list_numbers(self) -> ListNumbers:
         offsets, places, chunks = self._list_places()
-        sealed, digests = at_any_byte(self._front, _LISTED.itemsize)[offsets].tobytes(), self._cipher.digests
+        sealed, digests = at_any_byte(self._room, _LISTED.itemsize)[offsets].tobytes(), self._cipher.digests
         blocks = np.frombuffer(digests.open(sealed) if digests else sealed, _LISTED)
         trainings = blocks["training"] * (blocks["place"] == places)
         return ListNumbers(trainings.take(chunks // _CHUNKS_A_BLOCK), blocks["lists"].ravel().take(chunks))
 
     def set_list_numbers(self, numbers: ListNumbers) -> None:
-        """In `front`. A block stays blank unless one training has placed all of its chunks."""
+        """In `room`. A block stays blank unless one training has placed all of its chunks."""
         offsets, places, chunks = self._list_places()
         blocks, lists = np.zeros(len(offsets), _LISTED), np.zeros(len(offsets) * _CHUNKS_A_BLOCK, np.uint16)
         lists[chunks], owners = numbers.lists, chunks // _CHUNKS_A_BLOCK
@@ -172,4 +156,4 @@ class IndexRegion:
         plain, digests = blocks.tobytes(), self._cipher.digests
         sealed = np.frombuffer(digests.seal(plain) if digests else plain, (np.void, _LISTED.itemsize)).copy()
         sealed[blocks["training"] == NO_TRAINING] = bytes(_LISTED.itemsize)
-        at_any_byte(self._front, _LISTED.itemsize)[offsets] = sealed
+        at_any_byte(self._room, _LISTED.itemsize)[offsets] = sealed

@@ -11,7 +11,7 @@ from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.files import SegmentFiles
 from efface.engine.storage.frames import Locators
 from efface.engine.storage.layout import SLOT_BYTES, slot_offset
-from efface.engine.storage.segment import Recovery, Segment
+from efface.engine.storage.segment import Front, Recovery, Segment
 from efface.engine.storage.shredding import DeadPlaces
 from efface.engine.storage.survey import Framed, Survey
 from efface.engine.table import Table
@@ -26,24 +26,28 @@ class Loader:
         self.outdated = False  # the files end before what was synced
         self.lost: dict[bytes, int] = {}  # by key, the highest seqno that it found damaged
         self.has_lost_slots = False  # more is lost, and nothing tells what
+        self._is_doubted = False
 
-    def begin(self) -> list[Segment]:
-        """Each of these must then go to `load_segment`, in turn."""
-        segments = self._files.find()
+    def begin(self, is_doubted: bool = False) -> list[Segment]:
+        """Each of these must then go to `load_segment`, in turn. Files that are doubted all need a sync."""
+        segments, self._is_doubted = self._files.find(), is_doubted
         self.damaged = self.outdated = self.has_lost_slots = self._files.lacks_listed
         return segments
 
-    def survey(self, segment: Segment, front: bytes) -> Survey | None:
-        """Of the slots that are known to be synced, in a segment that has yet to be loaded."""
-        synced = layout.unpack_header(front[:SLOT_BYTES], self._cipher, segment.path)
-        return None if synced is None else Survey.of(self._cipher, segment, front, max(synced, segment.slots))
+    def read_front(self, segment: Segment) -> Front:
+        """With the slots that are known to be synced, of a segment that has yet to be loaded. A thread may call."""
+        return segment.read_front(self._disk, max(segment.synced_slots or 0, segment.slots))
 
-    def load_segment(self, segment: Segment, front: bytes) -> Iterator[Stored | Framed]:
-        """With its `front`, the records of an orderly segment come from their index frames."""
-        survey, size = self.survey(segment, front), self._disk.size(segment.path) if front else 0
+    def survey(self, segment: Segment, front: Front) -> Survey | None:
+        return None if segment.synced_slots is None else Survey.of(self._cipher, segment, front)
+
+    def load_segment(self, segment: Segment, survey: Survey | None) -> Iterator[Stored | Framed]:
+        """With its `survey`, the records of an orderly segment come from their index frames."""
+        size = self._disk.size(segment.path) if survey else 0
         if survey is None or size >= layout.MAX_FILE_BYTES or not survey.is_orderly(self._disk, size):
             yield from self.recover(segment)
             return
+        self._files.note_loaded(segment, is_synced=0 < len(survey.slots) == segment.slots)
         segment.slots, segment.end, segment.index_end = len(survey.slots), size, survey.index_end
         if self._files.adopt(segment):
             self._files.active = segment
@@ -99,6 +103,7 @@ class Loader:
                 self._table.set_place(key, place)
                 segment.live_bytes += place[4] or 1
                 yield content
+        self._files.note_loaded(segment, recovery.is_synced and not self._is_doubted)
         self._dead.replaced += recovery.junk
         self._note_if_empty(segment)
         self.damaged |= recovery.damaged

@@ -17,10 +17,11 @@ from efface.base.disk import Disk
 from efface.engine.heads import Heads, Mask, Rows, distinct, spans
 from efface.engine.storage import layout
 from efface.engine.storage.appending import Plan
-from efface.engine.storage.cipher import NONCE_BYTES, Cipher
+from efface.engine.storage.cipher import NONCE_BYTES, Cipher, at_any_byte
 from efface.engine.storage.errors import Corrupt
+from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.frames import PREFIX_BYTES
-from efface.engine.storage.index_frames import IndexFrame, at_any_byte, blank_list_numbers, decode_frames
+from efface.engine.storage.index_frames import blank_list_numbers
 from efface.engine.storage.layout import SLOT_FIELDS
 from efface.engine.storage.segment import Segment
 from efface.engine.storage.survey import Survey, heads_in
@@ -46,9 +47,9 @@ class Parcel(Struct, array_like=True, gc=False):
         slots = np.frombuffer(self.slots, SLOT_FIELDS)
         return heads_in(slots, np.flatnonzero(slots["kind"] < layout.INDEX_FRAME))
 
-    def records(self) -> tuple[Heads, list[IndexFrame]]:
-        heads, frames = self.heads(), decode_frames(self.index_frames)
-        heads.fields["version"] = [frame.version for frame in frames]
+    def records(self) -> tuple[Heads, FrameColumns]:
+        heads, frames = self.heads(), FrameColumns.of(self.index_frames)
+        heads.fields["version"] = frames.numbers("version")
         return heads, frames
 
 
@@ -57,7 +58,7 @@ async def read_parcels(
 ) -> AsyncIterator[Parcel]:
     """Of the records that have an index frame. Each holds only what is live as it is yielded. Raises Corrupt."""
     used = segment.slots  # a later one's frames may not be written yet
-    survey = Survey.of(cipher, segment, await disk.run(partial(segment.read_front, disk)), used)
+    survey = Survey.of(cipher, segment, await disk.run(partial(segment.read_front, disk, used)))
     if survey is None:
         raise Corrupt("a slot fails its checksum")
     items = survey.is_framed.nonzero()[0]
@@ -70,9 +71,10 @@ async def read_parcels(
         if len(live := first + are_live(survey, items[first:end]).nonzero()[0]):
             try:
                 blocks = _open_blocks(content, starts[live] - start, starts[live] + lengths[live] - start, cipher)
-                frames = survey.region(items[live]).opened()
             except InvalidTag:
                 raise Corrupt("a block fails its checksum") from None
+            if not all(frames := survey.region(items[live]).opened()):
+                raise Corrupt("an index frame fails its checksum")
             slots = survey.slots.take(spans(survey.firsts[items[live]], survey.places["slots"][items[live]]))
             yield Parcel(slots.tobytes(), blocks, frames, cipher.digests is not None)
 

@@ -3,6 +3,9 @@
 import threading
 from collections.abc import Callable, Iterable, Iterator, Set
 from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.disk import STEP_BYTES, ZEROS, Disk, write_zeros
@@ -12,7 +15,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.frames import Locators, items_in, unpack_frame
 from efface.engine.storage.index_frames import unpack_index_frame
-from efface.engine.storage.layout import EMPTY_SLOT, SHREDDED_SLOT, SLOT, SLOT_BYTES, slot_offset
+from efface.engine.storage.layout import EMPTY_SLOT, SHREDDED_SLOT, SLOT, SLOT_BYTES, SLOT_FIELDS, slot_offset
 from efface.engine.table_rows import Place
 
 Range = tuple[int, int]
@@ -31,10 +34,18 @@ def coalesce(ranges: Iterable[Range]) -> list[Range]:
     return merged
 
 
+class Front(NamedTuple):
+    """What is in use of the bytes before a segment's content."""
+
+    table: bytes
+    room: bytes  # up to the end of the last index frame that those slots name
+    is_whole: bool  # or else the file is cut short
+
+
 class Segment:
     __slots__ = (
         *("capacity", "content_start", "end", "id", "index_end", "listed_by", "live_bytes", "path", "slots"),
-        *("listed_slots", "search_rule", "rewriting", "syncing", "unframed_bytes"),
+        *("listed_slots", "search_rule", "rewriting", "synced_slots", "syncing", "unframed_bytes"),
     )
 
     def __init__(self, folder: str, segment: int, index_room: int = 0) -> None:
@@ -42,6 +53,7 @@ class Segment:
         self.path = f"{folder}/{layout.segment_name(segment)}"
         self.capacity = layout.capacity_of(segment)
         self.slots = 0  # how many are used
+        self.synced_slots: int | None = None  # as its header said at the load, if that was sound
         self.index_end = self.start  # the next index frame goes here, if it fits before the content
         self.end = self.content_start = self.start + index_room
         self.listed_by: Set[int] = frozenset()  # the trainings that its list numbers are of
@@ -77,9 +89,15 @@ class Segment:
     def header(self, cipher: Cipher, synced_slots: int) -> bytes:
         return layout.pack_header(cipher, synced_slots, self.index_room, self.search_rule)
 
-    def read_front(self, disk: Disk) -> bytes:
-        """All that lies before its content."""
-        return disk.read(self.path, 0, self.content_start)
+    def read_front(self, disk: Disk, used: int) -> Front:
+        """With so many slots. It asks for just those bytes, or a cold disk would read ahead into the content."""
+        disk.prefetch(self.path, [(0, size := slot_offset(min(used, self.capacity)))])
+        table = disk.read(self.path, SLOT_BYTES, size - SLOT_BYTES)
+        slots = np.frombuffer(table, SLOT_FIELDS, len(table) // SLOT_BYTES)
+        ends = (slots["offset"] + slots["length"]) * (slots["kind"] == layout.INDEX_FRAME)
+        disk.prefetch(self.path, [(self.start, end := min(int(ends.max(initial=self.start)), self.content_start))])
+        room = disk.read(self.path, self.start, end - self.start) if end > self.start else b""
+        return Front(table, room, len(slots) == used and len(room) == end - self.start)
 
     def live_keys(self, disk: Disk, cipher: Cipher, is_live: Callable[[bytes], bool]) -> Iterator[bytes]:
         table = layout.opened(disk.read(self.path, slot_offset(0), self.slots * SLOT_BYTES), cipher)
@@ -158,7 +176,13 @@ class Recovery:
         segment.content_start = min(segment.content_start, segment.end)
         self._index_ranges: list[Range] = []  # of the sound index frames, newest first
         self._gaps: dict[range, Range] = {}  # the slots and the bytes between two frames that slots claim
+        self._is_listed = 0 < listed_slots == segment.slots
         self._seal_old_slots(synced)
+
+    @property
+    def is_synced(self) -> bool:
+        """After `frames`: the manifest has all its slots, and there is no trace of a crash or of damage."""
+        return self._is_listed and self.appendable
 
     def _seal_old_slots(self, synced: int | None) -> None:
         """Takes a segment of version 1 to version 2, where it lies.
@@ -170,7 +194,7 @@ class Recovery:
             if synced is not None:
                 self._disk.write(self._segment.path, 0, self._segment.header(self._cipher, synced))
             self._disk.write(self._segment.path, slot_offset(0), sealed)
-            self._table = sealed + self._table[used:]
+            self._table, self._is_listed = sealed + self._table[used:], False
 
     def frames(self) -> Iterator[tuple[bytes, Place, tuple[Item, Locators] | None]]:
         """Each frame's key, place and content, newest first. A frame without content still outranks older ones."""

@@ -11,15 +11,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from efface.base.disk import Disk, is_zero
+from efface.base.disk import Disk, count_unblank
 from efface.base.items import Kind
 from efface.engine.heads import HEAD, KEY, Heads, Mask, Rows, distinct, spans
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.frames import origin_of
-from efface.engine.storage.index_frames import IndexFrame, IndexRegion, ListNumbers, Whereabouts
-from efface.engine.storage.layout import SLOT_BYTES, SLOT_FIELDS, Slots, slot_offset
-from efface.engine.storage.segment import Segment
+from efface.engine.storage.index_frames import IndexRegion, ListNumbers, Whereabouts
+from efface.engine.storage.layout import SLOT_FIELDS, Slots, slot_offset
+from efface.engine.storage.segment import Front, Segment
 from efface.engine.table_rows import PLACE
 
 FRAMED_CHUNKS_A_STEP = 16_384
@@ -31,7 +32,7 @@ class Framed(NamedTuple):
 
     heads: Heads
     rows: Rows  # theirs in the table
-    frames: list[IndexFrame]
+    frames: FrameColumns
     whereabouts: Whereabouts
 
     def only(self, kept: Mask) -> "Framed":
@@ -40,7 +41,7 @@ class Framed(NamedTuple):
         places, (origins, numbers) = kept.nonzero()[0], self.whereabouts
         chunks = kept.repeat(self.heads.fields["chunks"])
         where = Whereabouts(origins[kept], numbers and ListNumbers(numbers.trainings[chunks], numbers.lists[chunks]))
-        return Framed(self.heads.take(places), self.rows[kept], [self.frames[at] for at in places.tolist()], where)
+        return Framed(self.heads.take(places), self.rows[kept], self.frames.take(places), where)
 
 
 def heads_in(slots: Slots, firsts: Rows) -> Heads:
@@ -61,11 +62,11 @@ def origins_of(places: NDArray[np.void]) -> NDArray[np.uint64]:
 
 
 class Survey:
-    """The items in the first `used` slots, oldest first. `front` is the file up to its content."""
+    """The items of a segment's front, oldest first."""
 
-    def __init__(self, cipher: Cipher, segment: Segment, front: bytes, used: int) -> None:
-        self._cipher, self._segment, self._front = cipher, segment, front
-        self.slots: Slots = np.frombuffer(layout.opened(front[SLOT_BYTES : slot_offset(used)], cipher), SLOT_FIELDS)
+    def __init__(self, cipher: Cipher, segment: Segment, front: Front) -> None:
+        self._cipher, self._segment, self.room = cipher, segment, front.room
+        self.slots: Slots = np.frombuffer(layout.opened(front.table, cipher), SLOT_FIELDS)
         self.firsts = np.flatnonzero(self.slots["kind"] < layout.INDEX_FRAME)
         self._heads = heads = self.slots.take(self.firsts)
         self.keys = heads.view(KEY)[:: layout.DIGESTS_A_SLOT].copy()
@@ -81,18 +82,21 @@ class Survey:
             & (lasts["kind"] == layout.INDEX_FRAME)
             & IndexRegion.can_hold(lasts)
             & (segment.start <= starts)
-            & (ends <= segment.content_start)
+            & (ends <= segment.start + len(front.room))
         )
         self.index_end = int(ends[self.is_framed].max(initial=segment.start))
 
     @classmethod
-    def of(cls, cipher: Cipher, segment: Segment, front: bytes, used: int) -> "Survey | None":
-        """None unless those slots are all sound."""
-        is_sound = len(front) == segment.content_start and layout.is_sound(front[SLOT_BYTES : slot_offset(used)])
-        return cls(cipher, segment, front, used) if is_sound and used <= segment.capacity else None
+    def of(cls, cipher: Cipher, segment: Segment, front: Front) -> "Survey | None":
+        """None unless its slots are all there, and sound."""
+        return cls(cipher, segment, front) if front.is_whole and layout.is_sound(front.table) else None
+
+    @property
+    def nbytes(self) -> int:
+        return len(self.room) + self.slots.nbytes + self._heads.nbytes + self._lasts.nbytes
 
     def is_orderly(self, disk: Disk, size: int) -> bool:
-        segment, front, firsts, counts = self._segment, self._front, self.firsts, self.places["slots"]
+        segment, firsts, counts = self._segment, self.firsts, self.places["slots"]
         if (firsts + counts > np.append(firsts[1:], len(self.slots))).any():
             return False
         kinds = np.full(len(self.slots), layout.SHREDDED)
@@ -100,19 +104,20 @@ class Survey:
         kinds[firsts], kinds[(firsts + counts - 1)[self.is_framed]] = self._heads["kind"], layout.INDEX_FRAME
         (index_starts, index_ends), (starts, ends) = map(layout.ranges_of, (self._lasts, self._heads))
         has_content = self._heads["flags"] & layout.IN_SLOT == 0
-        gap_starts = np.concatenate(
-            [[slot_offset(len(kinds))], index_ends[self.is_framed], [len(front)], ends[has_content]]
-        )
-        gap_ends = np.concatenate([index_starts[self.is_framed], [len(front)], starts[has_content], [size]])
+        table_end, room, content = [slot_offset(len(kinds))], [segment.start], [segment.content_start]
+        gap_starts = np.concatenate([table_end, room, index_ends[self.is_framed], content, ends[has_content]])
+        gap_ends = np.concatenate([room, index_starts[self.is_framed], content, starts[has_content], [size]])
         if (kinds != self.slots["kind"]).any() or (gap_starts > gap_ends).any():
             return False
-        gaps = np.column_stack([gap_starts, gap_ends])[gap_starts < gap_ends].tolist()
-        unread = [(start, end) for start, end in gaps if end > len(front)]
+        is_gap, is_read = gap_starts < gap_ends, (segment.start <= gap_starts) & (gap_ends <= self.index_end)
+        gaps = np.column_stack([gap_starts, gap_ends])
+        unread, read = gaps[is_gap & ~is_read].tolist(), (gaps[is_gap & is_read] - segment.start).tolist()
         # Each erased record leaves one. This asks a cold disk for all of them before it waits for any.
         others = has_content & ~self.is_framed
-        disk.prefetch(segment.path, [*unread, *zip(starts[others].tolist(), ends[others].tolist(), strict=True)])
-        is_blank = all(front.startswith(bytes(end - start), start) for start, end in gaps if end <= len(front))
-        return is_blank and all(is_zero(disk, segment.path, start, end) for start, end in unread)
+        among_content = [gap for gap in unread if gap[0] >= segment.content_start]
+        disk.prefetch(segment.path, [*among_content, *zip(starts[others].tolist(), ends[others].tolist(), strict=True)])
+        is_blank = all(self.room.startswith(bytes(end - start), start) for start, end in read)
+        return is_blank and not count_unblank(disk, segment.path, unread)
 
     def steps(self) -> Iterator[Rows]:
         """The items, newest first, in parts whose index frames are each about one step's work."""
@@ -122,9 +127,10 @@ class Survey:
             cuts = distinct(done.searchsorted(np.arange(count + 1) * int(done[-1]) // count, "right"))
             yield from (len(done) - 1 - np.arange(first, end) for first, end in pairwise(cuts.tolist()))
 
-    def region(self, items: Rows, front: bytearray | None = None) -> IndexRegion:
+    def region(self, items: Rows, room: bytearray | None = None) -> IndexRegion:
         """Of items that are framed."""
-        return IndexRegion(front or self._front, self._segment.id, self._lasts.take(items), self._cipher)
+        segment = self._segment
+        return IndexRegion(room or self.room, segment.start, segment.id, self._lasts.take(items), self._cipher)
 
     def chunks(self, items: Rows) -> Rows:
         return self._lasts["number"][items].astype(np.intp)
@@ -132,11 +138,8 @@ class Survey:
     def framed(self, items: Rows, rows: Rows) -> Framed:
         """Of items that are framed. One whose frame is bad is left out, and no longer `is_framed`."""
         heads, region = heads_in(self.slots, self.firsts[items]), self.region(items)
-        found = region.frames()
-        frames, keys, seqnos = list(filter(None, found)), heads.keys.tolist(), heads.fields["seqno"].tolist()
-        if [each.key for each in frames] != keys or [each.seqno for each in frames] != seqnos:
-            owners = zip(found, keys, seqnos, strict=True)
-            self.is_framed[items] = [bool(each and (each.key, each.seqno) == (key, at)) for each, key, at in owners]
-            return self.framed(items[self.is_framed[items]], rows[self.is_framed[items]])
-        heads.fields["version"] = [each.version for each in frames]
-        return Framed(heads, rows, frames, Whereabouts(origins_of(self.places.take(items)), region.list_numbers()))
+        frames = FrameColumns.of(region.opened())
+        self.is_framed[items] = are_good = frames.are_of(heads)
+        heads.fields["version"] = frames.numbers("version")
+        whereabouts = Whereabouts(origins_of(self.places.take(items)), region.list_numbers())
+        return Framed(heads, rows, frames, whereabouts).only(are_good)

@@ -1,0 +1,70 @@
+"""Many index frames as columns: the form in which a start or a copy takes them, with no object for any record."""
+
+from collections.abc import Iterator
+from typing import Any, Literal
+
+import numpy as np
+from msgspec.structs import fields as fields_of
+from numpy.typing import NDArray
+
+from efface.engine.heads import Heads, Mask, Rows, keys_in, words_of
+from efface.engine.index.kernel import lib, u8, u32, u64
+from efface.engine.storage.index_frames import IndexFrame
+
+Number = Literal["seqno", "version", "dim", "model", "parser", "traces"]
+Bytes = Literal["key", "locators", "codes", "words", "tags", "detail", "values"]
+
+_FIELDS = fields_of(IndexFrame)
+_PLACES = {field.name: place for place, field in enumerate(_FIELDS)}
+_OF_BYTES = sum(1 << place for place, field in enumerate(_FIELDS) if field.type is bytes)
+_LEAST_FIELDS = sum(field.required for field in _FIELDS)
+
+
+class FrameColumns:
+    """A frame that is bad has zeros and no bytes in every column."""
+
+    __slots__ = ("_fields", "_plain")
+
+    def __init__(self, plain: bytes, fields: NDArray[np.uint64]) -> None:
+        self._plain, self._fields = plain, fields
+
+    @classmethod
+    def of(cls, opened: list[bytes]) -> "FrameColumns":
+        plain, sizes = b"".join(opened), np.fromiter(map(len, opened), np.uint32, len(opened))
+        fields = np.zeros((len(opened), len(_FIELDS)), np.uint64)
+        lib.split_arrays(u8(plain), u32(sizes), len(sizes), _LEAST_FIELDS, len(_FIELDS), _OF_BYTES, u64(fields))
+        return cls(plain, fields)
+
+    def __len__(self) -> int:
+        return len(self._fields)
+
+    def take(self, places: Rows) -> "FrameColumns":
+        return FrameColumns(self._plain, self._fields.take(places, axis=0))
+
+    def numbers(self, name: Number) -> NDArray[np.uint64]:
+        return self._fields[:, _PLACES[name]]
+
+    def sizes(self, name: Bytes) -> NDArray[np.uint32]:
+        return self._fields.view(np.uint32)[:, 2 * _PLACES[name] + 1]
+
+    def joined(self, name: Bytes) -> bytearray:
+        if joined := bytearray(int(self.sizes(name).sum())):
+            lib.join_field(u8(self._plain), u64(self._fields) + _PLACES[name], len(self), len(_FIELDS), u8(joined))
+        return joined
+
+    def each(self, name: Bytes) -> Iterator[tuple[int, bytes]]:
+        """Those that are not empty, with their places."""
+        places = self.sizes(name).nonzero()[0]
+        for place, field in zip(places.tolist(), self._fields[places, _PLACES[name]].tolist(), strict=True):
+            size, start = divmod(field, 1 << 32)
+            yield place, self._plain[start : start + size]
+
+    def are_of(self, heads: Heads) -> Mask:
+        """Whether each names the key and the seqno of its head, and has a locator for each of its chunks."""
+        keys: NDArray[Any] = heads.keys
+        fits: Mask = (self.sizes("key") == keys.itemsize) & (self.numbers("seqno") == heads.fields["seqno"])
+        fits &= self.sizes("locators") == 4 * heads.fields["chunks"]
+        frames, keys = (self, keys) if fits.all() else (self.take(fits.nonzero()[0]), keys[fits])
+        differences = words_of(keys_in(frames.joined("key"))) ^ words_of(keys)
+        fits[fits] = differences[:, 0] | differences[:, 1] == 0
+        return fits
