@@ -1,14 +1,18 @@
 """A slice of wide vectors is copied in parcels: under the receiver's key, through its door, and with nothing dead."""
 
+import numpy as np
 import pytest
 
+from efface.engine.index import part, writer
+from efface.engine.list_numbers import write_list_numbers
+from efface.engine.loading import read_content
 from efface.engine.purge import purge
 from efface.engine.query import Query
 from efface.engine.slice import Copied
 from efface.engine.storage import parcels
 from efface.engine.view import PeerView
 from tests.engine.rig import Rig, artifact
-from tests.engine.test_start import RECORDS, fill, leftovers, recall, settle, state, wide
+from tests.engine.test_start import RECORDS, VECTORS, fill, leftovers, recall, settle, state, wide
 from tests.storage.samples import digest
 
 
@@ -63,3 +67,62 @@ async def test_a_parcel_with_a_bad_block_is_left_to_the_comparison(pair):
     sender.disk.flip_bit(path, sender.disk.size(path) - 10)
     copied = list(await copy(sender, receiver))
     assert 0.9 * RECORDS < len(copied) < RECORDS and receiver.slice.copies(copied) == sender.slice.copies(copied)
+
+
+async def test_a_copy_keeps_its_senders_lists_and_trains_nothing_whatever_comes_between(pair, monkeypatch):
+    sender, receiver = pair
+    receiver.slice.admit([wide(number) for number in range(1, 200)])
+    erased = []
+    with monkeypatch.context() as patched:
+        patched.setattr(part, "train", None)
+        patched.setattr(part, "calibrate", None)
+        async for parcel in PeerView(sender.slice).parcels():
+            receiver.slice.admit(Copied(parcel, sender.slice.catalog.chunks))
+            receiver.slice.admit([wide(1000 + len(erased), seqno=9000 + len(erased))])
+            await settle(receiver)
+            erased.append(f"p{len(erased)}")
+            receiver.erase(erased[-1])
+            assert await leftovers(receiver, *erased) == {}
+        assert len(erased) > 10 and receiver.slice.index.trainings == sender.slice.index.trainings
+        assert recall(receiver) >= 0.95
+    await read_content(receiver.slice)
+    await settle(receiver)
+    assert recall(receiver) >= 0.95 and await leftovers(receiver, *erased) == {}
+
+
+async def test_topics_that_come_last_in_a_copy_are_found_before_anything_is_calibrated(monkeypatch):
+    monkeypatch.setattr(parcels, "PARCEL_BYTES", 50_000)
+    sender, receiver = Rig(), Rig()
+    by_topic = np.argsort(VECTORS[3 : 3 * RECORDS + 1 : 3] @ VECTORS[0]) + 1
+    sender.slice.admit([wide(number) for number in by_topic.tolist()])
+    await settle(sender)
+    await write_list_numbers(sender.slice)
+    async for parcel in PeerView(sender.slice).parcels():
+        receiver.slice.admit(Copied(parcel, sender.slice.catalog.chunks))
+        await settle(receiver)
+    assert receiver.slice.index.trainings == sender.slice.index.trainings and recall(receiver) >= 0.95
+    sender.close(), receiver.close()
+
+
+@pytest.mark.parametrize("parcels_sent", [1, 6])
+async def test_a_copy_that_breaks_off_and_is_finished_by_items_is_indexed_as_well(pair, parcels_sent):
+    sender, receiver = pair
+    coming = aiter(PeerView(sender.slice).parcels())
+    for _ in range(parcels_sent):
+        receiver.slice.admit(Copied(await anext(coming), sender.slice.catalog.chunks))
+    await settle(receiver)
+    rest = [key for key in sender.slice.catalog.heads if key not in receiver.slice.catalog.heads]
+    for first in range(0, len(rest), 100):
+        receiver.slice.admit(sender.slice.copies(rest[first : first + 100]))
+        await settle(receiver)
+    assert receiver.slice.index.trainings and recall(receiver) >= 0.95 and await leftovers(receiver) == {}
+
+
+async def test_each_part_of_a_large_slice_keeps_its_own_lists_in_a_copy(monkeypatch):
+    monkeypatch.setattr(writer, "_PART_ROWS", 2500)
+    await fill(sender := Rig())
+    await copy(sender, receiver := Rig())
+    await settle(receiver)
+    assert len(sender.slice.index.trainings & receiver.slice.index.trainings) >= 2
+    assert recall(receiver) >= 0.95 and await leftovers(receiver) == {}
+    sender.close(), receiver.close()

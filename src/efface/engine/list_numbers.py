@@ -24,7 +24,7 @@ async def write_list_numbers(slice_: Slice) -> None:
                 trainings, numbers_of = index.trainings, await index.list_numbers(slice_.unconfirmed.masked)
                 for segment in segments[first : first + _SEGMENTS_A_ROUND]:
                     slice_.require_open()
-                    slots, rules = segment.slots, index.search_rules() or [b""]
+                    slots, rules = segment.slots, list(filter(None, index.search_rules().values())) or [b""]
                     rule = rules[serial_of(segment.id) % len(rules)]  # a header has room for one
                     await slice_.segment_store.write_list_numbers(segment, numbers_of, rule)
                     segment.listed_by, segment.listed_slots = trainings, slots

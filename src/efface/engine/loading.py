@@ -72,7 +72,7 @@ async def read_content(slice_: Slice) -> None:
     store, index, env = slice_.segment_store, slice_.index, slice_.context.env
 
     async def check(segment: Segment) -> None:
-        async with aclosing(store.parcels(segment)) as parcels:
+        async with aclosing(store.parcels(segment, with_frames=False)) as parcels:
             async for parcel in parcels:
                 slice_.require_open()
                 env.metrics["efface_start_checked_bytes_total"] += parcel.nbytes

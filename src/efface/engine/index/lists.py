@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from efface.engine.heads import spans
 from efface.engine.index.arena import LINE
 from efface.engine.index.heap import STEP_BYTES, Blocks
 from efface.engine.index.kernel import Array, Pointer, ffi, i32, lib, u8, u32, u64
@@ -88,6 +89,7 @@ class Lists:
         self.averaged = np.empty(0, np.uint16)  # for each block, the lanes that its list's centroid is the mean of
         self.sizes = np.zeros(count + 1, np.int64)
         self.arrivals = np.zeros(count + 1, np.int64)  # rows ever put in each
+        self._grown_to = np.zeros(count + 1, np.int64)
         self.slabs: list[int] = []
         self._spare = self.layout.lanes  # blocks that no list has yet
         self.layout_at = 0
@@ -151,6 +153,14 @@ class Lists:
         some = slice(self.layout.starts[first], self.layout.starts[end])
         self.averaged[some] = masks_of(self.layout.lanes)[some]
         self.centroids.average(self.layout, np.arange(first, min(end, self.centroids.count), dtype=np.uint32))
+
+    def average_grown(self) -> None:
+        """Those that have grown by half since this last averaged them: their rows did not choose them by centroid."""
+        grown = np.flatnonzero(2 * self.sizes[:-1] > 3 * self._grown_to[:-1])
+        starts, self._grown_to[grown] = self.layout.starts, self.sizes[grown]
+        blocks = spans(starts[grown], starts[grown + 1] - starts[grown])
+        self.averaged[blocks] = masks_of(self.layout.lanes)[blocks]
+        self.centroids.average(self.layout, grown.astype(np.uint32))
 
     def sweep(self, live: Pointer, first: int, end: int) -> int:
         """Zeroes the dead rows in a range of lists, averages those that had any again, and returns how many.

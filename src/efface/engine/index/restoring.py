@@ -22,7 +22,7 @@ from efface.engine.storage.index_frames import NO_TRAINING
 
 _PART_SHIFT, _COUNT_SHIFT, _MOST_PARTS = 28, 16, 16
 _RULE = struct.Struct("<I4fI2Hf")
-_LEAST_ROWS_A_LIST = 8  # With fewer, their means are worse centroids than a training would give.
+LEAST_ROWS_A_LIST = 8  # With fewer, their means are worse centroids than a training would give.
 
 
 def training_of(part: int, lists: Lists) -> int:
@@ -43,17 +43,25 @@ def stored_rule(training: int, packed: Iterable[bytes]) -> Rule | None:
     return next((Rule(*fields) for its_training, *fields in found if its_training == training), None)
 
 
-def _lists_in(training: int) -> int:
+def lists_in(training: int) -> int:
     return training % (1 << _PART_SHIFT) // (1 << _COUNT_SHIFT) * LANES
+
+
+def part_of(training: int) -> int:
+    return training >> _PART_SHIFT
+
+
+def planned_rows(training: int, code: Code) -> int:
+    return bisect_left(range(MOST_ROWS), lists_in(training), key=lambda rows: lists_for(rows, code))
 
 
 def worth_restoring(census: Mapping[int, Array]) -> dict[int, int]:
     """For each part, the training that placed most rows. Numbers of an earlier one remain until they are replaced."""
     rows = {training: int(sizes.sum()) for training, sizes in census.items()}
     return {
-        training >> _PART_SHIFT: training
+        part_of(training): training
         for training in sorted(rows, key=rows.__getitem__)
-        if 0 < _LEAST_ROWS_A_LIST * _lists_in(training) <= rows[training] <= MOST_ROWS
+        if 0 < LEAST_ROWS_A_LIST * lists_in(training) <= rows[training] <= MOST_ROWS
     }
 
 
@@ -64,17 +72,13 @@ class Restoring:
     """
 
     def __init__(self, blocks: Blocks, code: Code, training: int, sizes: Array) -> None:
-        self._blocks, self.code, self.training, self._count = blocks, code, training, _lists_in(training)
+        self._blocks, self.code, self.training, self._count = blocks, code, training, lists_in(training)
         self._room = np.pad(sizes, (0, max(0, self._count + 1 - len(sizes))))[: self._count + 1]
         self._starts = np.append(0, np.cumsum(-(-self._room // LANES)))
         self._sizes = np.zeros_like(self._room)
         self._cursors = (LANES * self._starts[:-1]).astype(np.uint32)
         self.expected_rows = int(self._room.sum())
         self._at = blocks.take(int(self._starts[-1]) * code.lines * LINE)
-
-    @property
-    def planned_rows(self) -> int:
-        return bisect_left(range(MOST_ROWS), self._count, key=lambda rows: lists_for(rows, self.code))
 
     def reserve(self, homes: Array) -> bool:
         """Room for rows that `scatter` is given next. False if there is none."""

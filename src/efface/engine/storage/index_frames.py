@@ -53,10 +53,16 @@ class ListNumbers(NamedTuple):
     trainings: NDArray[np.uint32]
     lists: NDArray[np.uint16]
 
+    def only(self, kept: Mask) -> "ListNumbers":
+        return ListNumbers(self.trainings[kept], self.lists[kept])
+
+
+Origins = NDArray[np.uint64]  # for each record, the locator of its content's first byte
+
 
 class Whereabouts(NamedTuple):
-    origins: NDArray[np.uint64]  # for each record, the locator of its content's first byte
-    list_numbers: ListNumbers | None
+    origins: Origins
+    list_numbers: ListNumbers
 
 
 _encode = msgspec.msgpack.Encoder().encode

@@ -21,7 +21,7 @@ from efface.engine.storage.cipher import NONCE_BYTES, Cipher, at_any_byte
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.frames import PREFIX_BYTES
-from efface.engine.storage.index_frames import blank_list_numbers
+from efface.engine.storage.index_frames import ListNumbers, blank_list_numbers
 from efface.engine.storage.layout import SLOT_FIELDS
 from efface.engine.storage.segment import Segment
 from efface.engine.storage.survey import Survey, heads_in
@@ -35,8 +35,11 @@ _PREFIX = np.dtype([("length", "<u4"), ("nonce", f"V{NONCE_BYTES}")])
 class Parcel(Struct, array_like=True, gc=False):
     slots: bytes  # their offsets and checksums mean nothing
     blocks: list[bytes]  # of the content
-    index_frames: list[bytes]
     is_encrypted: bool  # at the sender, which decides how long each block is once it is sealed
+    index_frames: list[bytes] = []
+    trainings: bytes = b""  # with the lists, the `ListNumbers` of its chunks
+    lists: bytes = b""
+    search_rules: dict[int, bytes] = {}  # of the sender's index, for each training that it has now
 
     @property
     def nbytes(self) -> int:
@@ -47,6 +50,9 @@ class Parcel(Struct, array_like=True, gc=False):
         slots = np.frombuffer(self.slots, SLOT_FIELDS)
         return heads_in(slots, np.flatnonzero(slots["kind"] < layout.INDEX_FRAME))
 
+    def list_numbers(self) -> ListNumbers:
+        return ListNumbers(np.frombuffer(self.trainings, np.uint32), np.frombuffer(self.lists, np.uint16))
+
     def records(self) -> tuple[Heads, FrameColumns]:
         heads, frames = self.heads(), FrameColumns.of(self.index_frames)
         heads.fields["version"] = frames.numbers("version")
@@ -54,7 +60,7 @@ class Parcel(Struct, array_like=True, gc=False):
 
 
 async def read_parcels(
-    disk: Disk, cipher: Cipher, segment: Segment, are_live: Callable[[Survey, Rows], Mask]
+    disk: Disk, cipher: Cipher, segment: Segment, are_live: Callable[[Survey, Rows], Mask], with_frames: bool
 ) -> AsyncIterator[Parcel]:
     """Of the records that have an index frame. Each holds only what is live as it is yielded. Raises Corrupt."""
     used = segment.slots  # a later one's frames may not be written yet
@@ -73,10 +79,15 @@ async def read_parcels(
                 blocks = _open_blocks(content, starts[live] - start, starts[live] + lengths[live] - start, cipher)
             except InvalidTag:
                 raise Corrupt("a block fails its checksum") from None
-            if not all(frames := survey.region(items[live]).opened()):
-                raise Corrupt("an index frame fails its checksum")
             slots = survey.slots.take(spans(survey.firsts[items[live]], survey.places["slots"][items[live]]))
-            yield Parcel(slots.tobytes(), blocks, frames, cipher.digests is not None)
+            parcel = Parcel(slots.tobytes(), blocks, cipher.digests is not None)
+            if with_frames:
+                region = survey.region(items[live])
+                parcel.trainings, parcel.lists = (column.tobytes() for column in region.list_numbers())
+                parcel.index_frames = region.opened()
+                if not all(parcel.index_frames):
+                    raise Corrupt("an index frame fails its checksum")
+            yield parcel
 
 
 def _open_blocks(content: bytes, starts: Rows, ends: Rows, cipher: Cipher) -> list[bytes]:

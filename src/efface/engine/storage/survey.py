@@ -18,7 +18,7 @@ from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.frames import origin_of
-from efface.engine.storage.index_frames import IndexRegion, ListNumbers, Whereabouts
+from efface.engine.storage.index_frames import IndexRegion, Whereabouts
 from efface.engine.storage.layout import SLOT_FIELDS, Slots, slot_offset
 from efface.engine.storage.segment import Front, Segment
 from efface.engine.table_rows import PLACE
@@ -39,8 +39,7 @@ class Framed(NamedTuple):
         if kept.all():
             return self
         places, (origins, numbers) = kept.nonzero()[0], self.whereabouts
-        chunks = kept.repeat(self.heads.fields["chunks"])
-        where = Whereabouts(origins[kept], numbers and ListNumbers(numbers.trainings[chunks], numbers.lists[chunks]))
+        where = Whereabouts(origins[kept], numbers.only(kept.repeat(self.heads.fields["chunks"])))
         return Framed(self.heads.take(places), self.rows[kept], self.frames.take(places), where)
 
 
