@@ -6,7 +6,7 @@ Threads only read ahead and run the kernel. journal/index-frames.md has where th
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Iterable, Iterator
 from contextlib import aclosing
 from functools import partial
 
@@ -22,7 +22,7 @@ from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.index_frames import NO_TRAINING, wants_index_frame
 from efface.engine.storage.segment import Front, Segment
-from efface.engine.storage.survey import Framed, Survey
+from efface.engine.storage.survey import FRAMED_CHUNKS_A_STEP, Framed, Survey
 from efface.engine.unconfirmed import Stored
 
 LEAST_SURVEYED_SLOTS = 32  # the records of a smaller segment are parsed sooner than its arrays are set up
@@ -100,7 +100,8 @@ class _Loading:
         self._slice, self._loader, self._index = slice_, slice_.segment_store.loader, slice_.index
         self._disk, self._metrics = slice_.context.env.disk, slice_.context.env.metrics
         self._read: list[Stored] = []  # and not yet entered
-        self._cost_us = 0
+        self._framed: list[Framed] = []  # likewise
+        self._cost_us, self._most_effort = 0, FRAMED_CHUNKS_A_STEP
         self._kept: dict[Segment, Survey | None] = {}  # from the census
         self._with_old_meta: list[bytes] = []
 
@@ -137,18 +138,33 @@ class _Loading:
     def _steps(self, segment: Segment, survey: Survey | None, is_last: bool) -> Iterator[None]:
         """Each step's items meet the door and enter in one turn of the loop."""
         for found in self._loader.load_segment(segment, survey):
-            if isinstance(found, Framed):
-                left = self._enter_framed(found)
-                yield
-            for stored in self._loader.load_content(left) if isinstance(found, Framed) else [found]:
-                self._read.append(stored)
-                self._cost_us += cost_us(stored[0])
-                if self._cost_us >= 4 * STEP_US:
-                    self._enter_read()
-                    yield
+            if not isinstance(found, Framed):
+                yield from self._take_read([found])
+                continue
+            if sum(each.effort for each in [*self._framed, found]) > self._most_effort:
+                yield from self._take_framed()
+            self._framed.append(found)
+        if is_last:
+            yield from self._take_framed()
         if is_last and self._read:
             self._enter_read()
             yield
+
+    def _take_framed(self) -> Iterator[None]:
+        """Small segments share a step, since most of what one costs is by the call."""
+        if parts := self._framed:
+            self._framed = []
+            left = self._enter_framed(Framed.joined(parts))
+            yield
+            yield from self._take_read(self._loader.load_content(left))
+
+    def _take_read(self, read: Iterable[Stored]) -> Iterator[None]:
+        for stored in read:
+            self._read.append(stored)
+            self._cost_us += cost_us(stored[0])
+            if self._cost_us >= 4 * STEP_US:
+                self._enter_read()
+                yield
 
     def _enter_framed(self, framed: Framed) -> list[bytes]:
         """Returns the keys of those whose content is needed after all."""

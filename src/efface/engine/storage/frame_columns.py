@@ -1,6 +1,7 @@
 """Many index frames as columns: the form in which a start or a copy takes them, with no object for any record."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import accumulate
 from typing import Any, Literal
 
 import numpy as np
@@ -17,6 +18,7 @@ Bytes = Literal["key", "locators", "codes", "words", "tags", "detail", "values"]
 _FIELDS = fields_of(IndexFrame)
 _PLACES = {field.name: place for place, field in enumerate(_FIELDS)}
 _OF_BYTES = sum(1 << place for place, field in enumerate(_FIELDS) if field.type is bytes)
+_IS_BYTES = np.array([field.type is bytes for field in _FIELDS], np.uint64)
 _LEAST_FIELDS = sum(field.required for field in _FIELDS)
 
 
@@ -34,6 +36,16 @@ class FrameColumns:
         fields = np.zeros((len(opened), len(_FIELDS)), np.uint64)
         lib.split_arrays(u8(plain), u32(sizes), len(sizes), _LEAST_FIELDS, len(_FIELDS), _OF_BYTES, u64(fields))
         return cls(plain, fields)
+
+    @classmethod
+    def concatenated(cls, parts: Sequence["FrameColumns"]) -> "FrameColumns":
+        starts = accumulate((len(part._plain) for part in parts), initial=0)
+        fields = [part._fields + start * _IS_BYTES for part, start in zip(parts, starts, strict=False)]
+        return cls(b"".join([part._plain for part in parts]), np.concatenate(fields))
+
+    @property
+    def nbytes(self) -> int:
+        return len(self._plain)
 
     def __len__(self) -> int:
         return len(self._fields)

@@ -4,7 +4,7 @@ It can only say that a segment is *orderly*: synced to its end, with every slot 
 Whatever a crash or damage has touched is left to `Recovery`, which reads each item's content.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -18,7 +18,7 @@ from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.frames import origin_of
-from efface.engine.storage.index_frames import IndexRegion, Whereabouts
+from efface.engine.storage.index_frames import IndexRegion, ListNumbers, Whereabouts
 from efface.engine.storage.layout import SLOT_FIELDS, Slots, slot_offset
 from efface.engine.storage.segment import Front, Segment
 from efface.engine.table_rows import PLACE
@@ -34,6 +34,20 @@ class Framed(NamedTuple):
     rows: Rows  # theirs in the table
     frames: FrameColumns
     whereabouts: Whereabouts
+
+    @classmethod
+    def joined(cls, parts: Sequence["Framed"]) -> "Framed":
+        if len(parts) == 1:
+            return parts[0]
+        heads, rows, frames, whereabouts = zip(*parts, strict=True)
+        origins, numbers = zip(*whereabouts, strict=True)
+        where = Whereabouts(np.concatenate(origins), ListNumbers(*map(np.concatenate, zip(*numbers, strict=True))))
+        return cls(Heads.joined(heads), np.concatenate(rows), FrameColumns.concatenated(frames), where)
+
+    @property
+    def effort(self) -> int:
+        """Of entering them, in chunks."""
+        return max(len(self.whereabouts.list_numbers.lists), self.frames.nbytes // _BYTES_A_CHUNK)
 
     def only(self, kept: Mask) -> "Framed":
         if kept.all():
