@@ -84,8 +84,12 @@ class Rig:
 
     async def restart(self) -> None:
         await self.slice.sync()
+        await self.kill_and_start()
+
+    async def kill_and_start(self) -> None:
         self.slice.close()
         await self.slice.wait_closed()
+        self.slice.context._manifests.clear()
         self.slice = Slice(self.slice.context, 0, TENANT)
         await load(self.slice)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import itertools
 
 import msgspec
 import numpy as np
@@ -19,6 +20,7 @@ from efface.engine.purge import compact, is_sparse, purge
 from efface.engine.query import Query
 from efface.engine.storage import appending, index_frames
 from tests.engine.rig import TENANT, Rig, artifact
+from tests.fakes.disk import PowerCut
 from tests.storage.samples import digest
 
 DIM, RECORDS, PEOPLE = 128, 3000, 200
@@ -288,8 +290,7 @@ async def test_a_start_syncs_only_the_files_that_a_killed_process_may_have_left_
     await rig.slice.sync()
     assert rig.disk.syncs == before
     rig.slice.admit([wide(11, seqno=RECORDS + 2)])
-    rig.slice.segment_store._files._unsynced.clear()  # as a kill does
-    await rig.restart()
+    await rig.kill_and_start()
     await rig.slice.sync()
     rig.disk.random.choice = lambda among: 1.0 if among[-1] == 1.0 else among[0]  # all that is unsynced is lost
     rig.disk.power_loss()
@@ -313,3 +314,26 @@ async def test_a_stub_that_a_killed_process_had_shredded_does_not_outlive_the_it
     rig.disk.power_loss()
     await rig.restart()
     assert digest("r8") not in rig.slice.catalog.heads
+
+
+@pytest.mark.parametrize("loses_power", [False, True])
+async def test_a_start_after_a_kill_at_any_step_of_a_purge_parses_few_records_and_finishes_it(rig, loses_power):
+    await purge(rig.slice)
+    rig.erase("p1", "p7")
+    before, image, steps = state(rig), rig.disk.copy(), itertools.count(0, 5)
+    while True:
+        rig.disk.cut_power_after = next(steps)
+        try:
+            await purge(rig.slice)
+            break
+        except PowerCut:
+            rig.disk.cut_power_after = None
+        if loses_power:
+            rig.disk.power_loss()
+        await rig.kill_and_start()
+        assert not is_damaged(rig.slice) and state(rig)[1:4] == before[1:4] and (loses_power or parsed(rig) <= 32)
+        assert await leftovers(rig, "p1", "p7") == {} and not rig.disk.holds(b"u201v0")
+        vars(rig.disk).update(vars(image.copy()))
+        await rig.kill_and_start()
+        parsed(rig)
+    assert next(steps) > 50

@@ -11,7 +11,7 @@ from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.files import SegmentFiles
 from efface.engine.storage.frames import Locators
 from efface.engine.storage.layout import SLOT_BYTES, slot_offset
-from efface.engine.storage.segment import Front, Recovery, Segment
+from efface.engine.storage.segment import Front, Recovery, Segment, Tail
 from efface.engine.storage.shredding import DeadPlaces
 from efface.engine.storage.survey import Framed, Survey
 from efface.engine.table import Table
@@ -43,14 +43,18 @@ class Loader:
 
     def load_segment(self, segment: Segment, survey: Survey | None) -> Iterator[Stored | Framed]:
         """With its `survey`, the records of an orderly segment come from their index frames."""
-        size = self._disk.size(segment.path) if survey else 0
-        if survey is None or size >= layout.MAX_FILE_BYTES or not survey.is_orderly(self._disk, size):
+        size, tail = (self._disk.size(segment.path), survey.tail(self._disk)) if survey else (0, None)
+        if survey is None or size >= layout.MAX_FILE_BYTES or (junk := survey.junk(self._disk, size, tail)) is None:
             yield from self.recover(segment)
             return
-        self._files.note_loaded(segment, is_synced=0 < len(survey.slots) == segment.slots)
-        segment.slots, segment.end, segment.index_end = len(survey.slots), size, survey.index_end
-        if self._files.adopt(segment):
-            self._files.active = segment
+        self._dead.replaced += junk
+        if tail:
+            yield from self._recover(segment, tail, is_clean=not junk)
+        else:
+            self._files.note_loaded(segment, is_synced=0 < len(survey.slots) == segment.slots and not junk)
+            segment.slots, segment.end, segment.index_end = len(survey.slots), size, survey.index_end
+            if self._files.adopt(segment) and not junk:
+                self._files.active = segment
         self._files.unchecked.append(segment)
         for some in survey.steps():
             items, rows = self._place_newest(segment, survey, some)
@@ -92,7 +96,11 @@ class Loader:
 
     def recover(self, segment: Segment) -> Iterator[Stored]:
         """In place of `load_segment`: every item from its content."""
-        recovery = Recovery(self._disk, self._cipher, segment, segment.slots)
+        yield from self._recover(segment, None, is_clean=True)
+        self._note_if_empty(segment)
+
+    def _recover(self, segment: Segment, tail: Tail | None, is_clean: bool) -> Iterator[Stored]:
+        recovery = Recovery(self._disk, self._cipher, segment, tail)
         is_newest = self._files.adopt(segment)
         for key, place, content in recovery.frames():
             if self._table.place(key) or key in self._dead.dropped:
@@ -103,15 +111,14 @@ class Loader:
                 self._table.set_place(key, place)
                 segment.live_bytes += place[4] or 1
                 yield content
-        self._files.note_loaded(segment, recovery.is_synced and not self._is_doubted)
+        self._files.note_loaded(segment, recovery.is_synced and is_clean and not self._is_doubted)
         self._dead.replaced += recovery.junk
-        self._note_if_empty(segment)
         self.damaged |= recovery.damaged
         self.outdated |= recovery.outdated
         self.has_lost_slots |= recovery.has_lost_slots
         for key, seqno in recovery.lost:
             self.lost[key] = max(seqno, self.lost.get(key, 0))
-        if recovery.appendable and is_newest:
+        if recovery.appendable and is_clean and is_newest:
             self._files.active = segment
 
     def _note_if_empty(self, segment: Segment) -> None:

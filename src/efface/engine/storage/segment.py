@@ -103,6 +103,13 @@ class Segment:
         table = layout.opened(disk.read(self.path, slot_offset(0), self.slots * SLOT_BYTES), cipher)
         return filter(is_live, (table[at : at + 16] for at in range(0, len(table), SLOT_BYTES)))
 
+    def junk_in(self, disk: Disk, start: int, end: int) -> Iterator[Place]:
+        """Of a range that no slot claims. It is no more than was written, since zeros over a hole would need room."""
+        for at in range(start, end, STEP_BYTES):
+            if not ZEROS.startswith(some := disk.read(self.path, at, min(STEP_BYTES, end - at))):
+                blank = len(some) - len(some.lstrip(b"\0"))
+                yield self.id, 0, 0, at + blank, len(some.rstrip(b"\0")) - blank
+
     def shred_slots(self, disk: Disk, places: Iterable[Place]) -> int:
         """With the index frames that they name. Returns the bytes written, as does `zero`."""
         runs = coalesce((slot, slot + slots) for _, slot, slots, _, _ in places)
@@ -143,6 +150,14 @@ class Segment:
         return sum(end - start for start, end in ranges)
 
 
+class Tail(NamedTuple):
+    """Where the unsynced end of a segment begins: in its table, its room for index frames, and its content."""
+
+    slot: int
+    index_at: int
+    content_at: int
+
+
 class Recovery:
     """Reads a segment back and tells what a crash can leave from damage.
 
@@ -151,8 +166,11 @@ class Recovery:
     is neither.
     """
 
-    def __init__(self, disk: Disk, cipher: Cipher, segment: Segment, listed_slots: int) -> None:
-        self._disk, self._cipher, self._segment = disk, cipher, segment
+    def __init__(self, disk: Disk, cipher: Cipher, segment: Segment, tail: Tail | None) -> None:
+        """With a `tail`, all before that is somebody else's to judge."""
+        self._disk, self._cipher, self._segment, listed_slots = disk, cipher, segment, segment.slots
+        self._is_whole, self._tail = tail is None, tail or Tail(0, segment.start, segment.start)
+        segment.index_end = self._tail.index_at
         front = disk.read(segment.path, 0, segment.start).ljust(segment.start, b"\0")
         header, self._table = front[:SLOT_BYTES], front[SLOT_BYTES:]
         synced = layout.unpack_header(header, cipher, segment.path)
@@ -198,12 +216,12 @@ class Recovery:
 
     def frames(self) -> Iterator[tuple[bytes, Place, tuple[Item, Locators] | None]]:
         """Each frame's key, place and content, newest first. A frame without content still outranks older ones."""
-        segment, table = self._segment, self._table
+        segment, table, tail = self._segment, self._table, self._tail
         claimed_from = self._size
         next_slot = segment.slots  # the first that has been accounted for
         claimant = segment.slots  # the slot of the frame at `claimed_from`
         unclaimed: list[int] = []
-        for slot in reversed(range(segment.slots)):
+        for slot in reversed(range(tail.slot, segment.slots)):
             at = slot * SLOT_BYTES
             _, _, _, seqno, offset, length, subjects, kind, flags = SLOT.unpack_from(table, at)
             own = layout.slots_needed(subjects)
@@ -213,7 +231,7 @@ class Recovery:
             if (
                 kind >= layout.INDEX_FRAME
                 or not layout.is_sound(table[at : at + SLOT_BYTES])
-                or not (flags & layout.IN_SLOT or segment.start <= offset < offset + length <= claimed_from)
+                or not (flags & layout.IN_SLOT or tail.content_at <= offset < offset + length <= claimed_from)
                 or slot + count > next_slot
             ):
                 unclaimed.append(slot)
@@ -239,10 +257,13 @@ class Recovery:
                 self._check_index_frame(slot + own, key, seqno)
             yield key, (segment.id, slot, count, offset, length), content
         self._gaps[range(claimant)] = min(segment.content_start, claimed_from), claimed_from
+        if not self._is_whole:
+            self._check_gap(tail.content_at, claimed_from)
+            claimed_from = segment.content_start
         for start, end in self._index_ranges:
             self._check_gap(end, claimed_from)
             claimed_from = start
-        self._check_gap(segment.start, claimed_from)
+        self._check_gap(tail.index_at, claimed_from)
         self._check_slots(unclaimed)
 
     def _check_index_frame(self, slot: int, key: bytes, seqno: int) -> None:
@@ -250,7 +271,8 @@ class Recovery:
         segment, raw = self._segment, self._table[slot * SLOT_BYTES : (slot + 1) * SLOT_BYTES]
         limit = self._index_ranges[-1][0] if self._index_ranges else segment.content_start
         for start, end in layout.index_ranges(raw):
-            packed = self._disk.read(segment.path, start, end - start) if segment.start <= start < end <= limit else b""
+            is_in_place = self._tail.index_at <= start < end <= limit
+            packed = self._disk.read(segment.path, start, end - start) if is_in_place else b""
             frame = unpack_index_frame(packed, SLOT.unpack_from(raw)[2], self._cipher)
             if frame and (frame.key, frame.seqno) == (key, seqno):
                 self._index_ranges.append((start, end))
@@ -289,11 +311,7 @@ class Recovery:
         self.has_lost_slots = bool(illegible)
 
     def _check_gap(self, start: int, end: int) -> None:
-        """Junk is no more than was written, since zeros over a hole would need free space."""
-        for at in range(start, end, STEP_BYTES):
-            if not ZEROS.startswith(some := self._disk.read(self._segment.path, at, min(STEP_BYTES, end - at))):
-                blank = len(some) - len(some.lstrip(b"\0"))
-                self.junk.append((self._segment.id, 0, 0, at + blank, len(some.rstrip(b"\0")) - blank))
+        self.junk += self._segment.junk_in(self._disk, start, end)
 
     def _check_slots(self, unclaimed: list[int]) -> None:
         torn, illegible = [], set()

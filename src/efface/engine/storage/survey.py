@@ -1,7 +1,7 @@
 """Judges a whole segment's table as arrays, which is how a start and a copy read one that has index frames.
 
-It can only say that a segment is *orderly*: synced to its end, with every slot sound and every unclaimed byte zero.
-Whatever a crash or damage has touched is left to `Recovery`, which reads each item's content.
+It can only say that a segment is *orderly*: every synced slot is sound, and every item's slots are whole.
+Damage, and whatever follows the synced slots, is left to `Recovery`, which reads each item's content.
 """
 
 from collections.abc import Iterator, Sequence
@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from efface.base.disk import Disk, count_unblank
+from efface.base.disk import Disk, count_unblank, is_zero, near_ranges
 from efface.base.items import Kind
 from efface.engine.heads import HEAD, KEY, Heads, Mask, Rows, distinct, spans
 from efface.engine.storage import layout
@@ -20,10 +20,11 @@ from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.frames import origin_of
 from efface.engine.storage.index_frames import IndexRegion, ListNumbers, Whereabouts
 from efface.engine.storage.layout import SLOT_FIELDS, Slots, slot_offset
-from efface.engine.storage.segment import Front, Segment
-from efface.engine.table_rows import PLACE
+from efface.engine.storage.segment import Front, Segment, Tail
+from efface.engine.table_rows import PLACE, Place
 
 FRAMED_CHUNKS_A_STEP = 16_384
+_UNCLAIMED = 0  # is no kind of slot
 _BYTES_A_CHUNK = 256  # of an index frame, that take as long to enter as a chunk does
 
 
@@ -108,29 +109,50 @@ class Survey:
     def nbytes(self) -> int:
         return len(self.room) + self.slots.nbytes + self._heads.nbytes + self._lasts.nbytes
 
-    def is_orderly(self, disk: Disk, size: int) -> bool:
-        segment, firsts, counts = self._segment, self.firsts, self.places["slots"]
-        if (firsts + counts > np.append(firsts[1:], len(self.slots))).any():
-            return False
-        kinds = np.full(len(self.slots), layout.SHREDDED)
+    def tail(self, disk: Disk) -> Tail | None:
+        """If more slots follow its own."""
+        if is_zero(disk, self._segment.path, slot_offset(len(self.slots)), self._segment.start):
+            return None
+        content_end = layout.ranges_of(self._heads)[1].max(initial=self._segment.content_start)
+        return Tail(len(self.slots), self.index_end, int(content_end))
+
+    def junk(self, disk: Disk, size: int, tail: Tail | None) -> list[Place] | None:
+        """The slots and bytes before the tail that belong to no item, as a purge that was killed leaves.
+
+        None if it is not orderly.
+        """
+        segment, firsts, counts, found = self._segment, self.firsts, self.places["slots"], self.slots["kind"]
+        if (firsts + counts > np.append(firsts[1:], len(found))).any():
+            return None
+        kinds = np.full(len(found), _UNCLAIMED, np.uint8)
         kinds[spans(firsts + 1, self._heads["subjects"] // 2)] = layout.MORE_SUBJECTS
-        kinds[firsts], kinds[(firsts + counts - 1)[self.is_framed]] = self._heads["kind"], layout.INDEX_FRAME
+        is_indexed = self._heads["flags"] & layout.INDEXED != 0
+        kinds[(firsts + counts - 1)[is_indexed]] = np.where(self.is_framed, layout.INDEX_FRAME, layout.SHREDDED)[
+            is_indexed
+        ]
+        kinds[firsts] = self._heads["kind"]
         (index_starts, index_ends), (starts, ends) = map(layout.ranges_of, (self._lasts, self._heads))
-        has_content = self._heads["flags"] & layout.IN_SLOT == 0
-        table_end, room, content = [slot_offset(len(kinds))], [segment.start], [segment.content_start]
-        gap_starts = np.concatenate([table_end, room, index_ends[self.is_framed], content, ends[has_content]])
-        gap_ends = np.concatenate([room, index_starts[self.is_framed], content, starts[has_content], [size]])
-        if (kinds != self.slots["kind"]).any() or (gap_starts > gap_ends).any():
-            return False
-        is_gap, is_read = gap_starts < gap_ends, (segment.start <= gap_starts) & (gap_ends <= self.index_end)
-        gaps = np.column_stack([gap_starts, gap_ends])
-        unread, read = gaps[is_gap & ~is_read].tolist(), (gaps[is_gap & is_read] - segment.start).tolist()
+        has_content, room, content = self._heads["flags"] & layout.IN_SLOT == 0, segment.start, segment.content_start
+        gap_starts = np.concatenate([[room], index_ends[self.is_framed], [content], ends[has_content]])
+        room_end, end = (tail.index_at, min(size, tail.content_at)) if tail else (content, size)
+        gap_ends = np.concatenate([index_starts[self.is_framed], [room_end], starts[has_content], [end]])
+        if ((kinds != found) & (kinds != _UNCLAIMED)).any() or (gap_starts > gap_ends).any():
+            return None
+        gaps = np.column_stack([gap_starts, gap_ends])[gap_starts < gap_ends].tolist()
+        unread = [(start, end) for start, end in gaps if not self._is_blank_room(start - room, end - room)]
         # Each erased record leaves one. This asks a cold disk for all of them before it waits for any.
         others = has_content & ~self.is_framed
-        among_content = [gap for gap in unread if gap[0] >= segment.content_start]
+        among_content = [gap for gap in unread if gap[0] >= content]
         disk.prefetch(segment.path, [*among_content, *zip(starts[others].tolist(), ends[others].tolist(), strict=True)])
-        is_blank = all(self.room.startswith(bytes(end - start), start) for start, end in read)
-        return is_blank and not count_unblank(disk, segment.path, unread)
+        unclaimed = np.flatnonzero((kinds == _UNCLAIMED) & (found != layout.SHREDDED)).tolist()
+        junk = [(segment.id, slot, 1, 0, 0) for slot in unclaimed]
+        for near in near_ranges(unread):
+            if count_unblank(disk, segment.path, near):
+                junk += (place for start, end in near for place in segment.junk_in(disk, start, end))
+        return junk
+
+    def _is_blank_room(self, start: int, end: int) -> bool:
+        return end <= len(self.room) and self.room.startswith(bytes(end - start), start)
 
     def steps(self) -> Iterator[Rows]:
         """The items, newest first, in parts whose index frames are each about one step's work."""
