@@ -11,6 +11,7 @@ from efface.engine.lineage.encoding import encode
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.index_frames import IndexFrame
+from efface.engine.storage.manifest import Listing
 from efface.engine.storage.segment_store import SegmentStore, Stored
 from efface.engine.storage.survey import Framed
 
@@ -46,8 +47,11 @@ def purged(item: Item) -> Item:
     return Item(Head(head.key, head.kind, head.seqno + 1, head.version, head.number, purged=True), None)
 
 
-def reopen(disk: Disk, cipher: Cipher = PLAIN) -> tuple[SegmentStore, dict[bytes, Item]]:
-    segment_store = SegmentStore(disk, FOLDER, cipher)
+Reopened = tuple[SegmentStore, dict[bytes, Item]]
+
+
+def reopen(disk: Disk, cipher: Cipher = PLAIN, listing: Listing | None = None) -> Reopened:
+    segment_store = SegmentStore(disk, FOLDER, cipher, listing=listing)
     loaded = [item for item, _ in segment_store.load()]
     items = {item.head.key: item for item in loaded}
     assert len(items) == len(loaded)
@@ -86,9 +90,9 @@ def steps_of(store: SegmentStore, disk: Disk) -> list[Stored | Framed]:
     ]
 
 
-def reopen_quickly(disk: Disk, cipher: Cipher = PLAIN) -> tuple[SegmentStore, dict[bytes, Item]]:
+def reopen_quickly(disk: Disk, cipher: Cipher = PLAIN, listing: Listing | None = None) -> Reopened:
     """As `reopen`, with the heads that the index frames give."""
-    store, items = SegmentStore(disk, FOLDER, cipher), []
+    store, items = SegmentStore(disk, FOLDER, cipher, listing=listing), []
     for step in steps_of(store, disk):
         is_framed = isinstance(step, Framed)
         items += [Item(head, store.get(head.key).body) for head in step.heads.each()] if is_framed else [step[0]]

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from efface.base.items import Item
 from efface.engine.heads import Heads
 from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.manifest import Listing, Manifest
 from tests.fakes.disk import MemoryDisk, PowerCut
 from tests.storage.direct import inspect, put_stubs
 from tests.storage.samples import (
@@ -38,10 +39,11 @@ cuts = st.none() | st.integers(0, 14)
 
 
 class SegmentStoreAgainstDict(RuleBasedStateMachine):
-    @initialize(seed=st.integers(0, 1 << 30))
-    def start(self, seed: int) -> None:
+    @initialize(seed=st.integers(0, 1 << 30), has_manifest=st.booleans())
+    def start(self, seed: int, has_manifest: bool) -> None:
+        self.has_manifest = has_manifest
         self.disk, self.cipher = MemoryDisk(seed), Cipher(None, random.Random(seed).randbytes)
-        self.segment_store, _ = reopen(self.disk, self.cipher)
+        self.segment_store, _ = reopen(self.disk, self.cipher, self.listing())
         self.rng = random.Random(seed)
         self.now: dict[int, Item] = {}
         self.allowed: dict[int, list[Item | None]] = {number: [None] for number in NUMBERS}  # after a power loss
@@ -54,6 +56,10 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
             items.append(record(number, seqno, chunks, dim, subjects))
             self.allowed[number].append(items[-1])
         return items
+
+    def listing(self) -> Listing | None:
+        """With one, a load leaves most files unsynced."""
+        return Listing(Manifest(self.disk, "manifest"), bytes(16)) if self.has_manifest else None
 
     def attempt(self, cut: int | None, kill_only: bool, action: Callable[[], Coroutine[Any, Any, None]]) -> None:
         self.disk.cut_power_after = cut
@@ -68,7 +74,7 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
         self.disk.cut_power_after = self.disk.capacity_bytes = None
         if not kill_only:
             self.disk.power_loss()
-        self.segment_store, items = self.rng.choice([reopen, reopen_quickly])(self.disk, self.cipher)
+        self.segment_store, items = self.rng.choice([reopen, reopen_quickly])(self.disk, self.cipher, self.listing())
         self.now = {item.head.number: item for item in items.values()}
         assert not self.segment_store.damaged
         for number in NUMBERS:
