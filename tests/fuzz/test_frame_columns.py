@@ -5,11 +5,16 @@ import random
 import msgspec
 from msgspec.structs import astuple, fields
 
+from efface.engine.storage.cipher import Messages
 from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.index_frames import IndexFrame
 from tests.storage.samples import each_frame
 
 BAD = IndexFrame(b"", 0, 0, 0, b"", b"", b"", b"")
+
+
+def columns_of(*encoded: bytes) -> FrameColumns:
+    return FrameColumns.of(Messages.of(list(encoded)))
 
 
 def any_frame(rng: random.Random) -> IndexFrame:
@@ -24,7 +29,7 @@ def any_frame(rng: random.Random) -> IndexFrame:
 def test_columns_hold_what_was_encoded_also_without_the_later_fields():
     rng = random.Random(1)
     cut = [astuple(any_frame(rng))[: rng.choice([8, 11, 13, 13])] for _ in range(3000)]
-    assert each_frame(FrameColumns.of(list(map(msgspec.msgpack.encode, cut)))) == [IndexFrame(*each) for each in cut]
+    assert each_frame(columns_of(*map(msgspec.msgpack.encode, cut))) == [IndexFrame(*each) for each in cut]
 
 
 def test_a_mangled_frame_is_bad_or_is_what_the_library_makes_of_it_and_spoils_no_neighbour():
@@ -35,7 +40,7 @@ def test_a_mangled_frame_is_bad_or_is_what_the_library_makes_of_it_and_spoils_no
         for _ in range(rng.randrange(4)):
             raw[rng.randrange(len(raw))] = rng.choice([0, 0x7F, 0x9D, 0xC4, 0xC6, 0xC7, 0xCF, 0xFF, rng.randrange(256)])
         raw = bytes(rng.choice([raw, raw, raw[: rng.randrange(len(raw))], raw + rng.randbytes(3)]))
-        first, between, last = each_frame(FrameColumns.of([raw, sound, raw]))
+        first, between, last = each_frame(columns_of(raw, sound, raw))
         assert (between, last) == (neighbour, first)
         if first != BAD:
             good += 1

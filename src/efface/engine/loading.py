@@ -79,7 +79,7 @@ async def read_content(slice_: Slice) -> None:
                 if index.has_spare_memory:
                     heads = parcel.heads()
                     keys = slice_.unconfirmed.masked(heads.keys)
-                    index.cache(keys, heads.fields["chunks"], partial(Fine.of_blocks, parcel.blocks))
+                    index.cache(keys, heads.fields["chunks"], partial(Fine.of_blocks, parcel.blocks()))
 
     with slice_.closing_on_failure():
         while store.unchecked and not slice_.closed:

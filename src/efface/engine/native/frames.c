@@ -11,12 +11,13 @@ INLINE bool take_number(const uint8_t *data, size_t *at, size_t end, bool is_len
     return true;
 }
 
-/* `data` is arrays of these `sizes`, each of `least` to `width` fields. A field is bytes if `of_bytes` has its bit, and
+/* `data` has arrays in these ranges, each of `least` to `width` fields. A field is bytes if `of_bytes` has its bit, and
    is then given as their offset | their length << 32. The `fields` of an array that is not so are left zero. */
-void split_arrays(const uint8_t *data, const uint32_t *sizes, uint32_t count, uint32_t least, uint32_t width,
-                  uint32_t of_bytes, uint64_t *fields) {
-    for (size_t i = 0, at = 0, end = 0; i < count; i++, at = end, fields += width) {
-        uint32_t given = (end += sizes[i]) > at ? data[at++] - 0x90 : 0, field = 0;
+void split_arrays(const uint8_t *data, const uint32_t *starts, const uint32_t *sizes, uint32_t count, uint32_t least,
+                  uint32_t width, uint32_t of_bytes, uint64_t *fields) {
+    for (size_t i = 0; i < count; i++, fields += width) {
+        size_t at = starts[i], end = at + sizes[i];
+        uint32_t given = end > at ? data[at++] - 0x90 : 0, field = 0;
         for (; field < given && given <= width && at < end; field++) {
             bool is_length = of_bytes >> field & 1;
             if (!take_number(data, &at, end, is_length, fields + field) || (is_length && fields[field] > end - at)) break;

@@ -24,8 +24,8 @@ class Append:
     def __init__(self, segment: Segment) -> None:
         self.segment, self.slots, self.end, self.index_end = segment, segment.slots, segment.end, segment.index_end
         self.table: list[bytes] = []
-        self.frames: list[bytes] = []
-        self.index_frames: list[bytes] = []
+        self.frames: list[bytes | bytearray] = []
+        self.index_frames: list[bytes | bytearray] = []
 
     def has_room(self, slots: int, index_bytes: int) -> bool:
         segment = self.segment

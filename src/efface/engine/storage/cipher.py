@@ -4,7 +4,8 @@ import hmac
 import os
 import threading
 from collections.abc import Callable, Iterator
-from itertools import count, repeat
+from itertools import count, pairwise, repeat
+from typing import NamedTuple
 from zlib import crc32
 
 import numpy as np
@@ -13,7 +14,41 @@ from cryptography.hazmat.primitives import ciphers
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from numpy.typing import NDArray
 
+from efface.engine.heads import Rows, distinct
+from efface.engine.index.kernel import ffi, lib, u8
+
 NONCE_BYTES = 12
+_NONCE = np.dtype([("high", ">u4"), ("low", ">u8")])
+_LEAST_IN_BULK = 64  # messages
+_BLOCKS_A_STEP = 8192  # of 16 bytes, which stay in the cache
+_HAS_BULK = bool(lib.crypt_boxes(ffi.NULL, ffi.NULL, 0, u8(bytearray(16)), ffi.NULL, False))
+
+Offsets = NDArray[np.int64]
+
+
+class Messages(NamedTuple):
+    """Many short strings of bytes, as ranges of one."""
+
+    data: bytes | bytearray
+    starts: NDArray[np.uint32]
+    sizes: NDArray[np.uint32]
+
+    @classmethod
+    def of(cls, each: list[bytes]) -> "Messages":
+        return cls.end_to_end(b"".join(each), np.fromiter(map(len, each), np.uint32, len(each)))
+
+    @classmethod
+    def end_to_end(cls, data: bytes, sizes: NDArray[np.uint32]) -> "Messages":
+        if len(data) >> 32 or sizes.sum(dtype=np.uint64) != len(data):
+            raise ValueError("the sizes of some messages do not add up to their bytes")
+        return cls(data, sizes.cumsum(dtype=np.uint32) - sizes, sizes)
+
+    def take(self, places: Rows) -> "Messages":
+        return Messages(self.data, self.starts.take(places), self.sizes.take(places))
+
+    def each(self) -> Iterator[bytes]:
+        ends = self.starts + self.sizes
+        return map(bytes(self.data).__getitem__, map(slice, self.starts.tolist(), ends.tolist()))
 
 
 def at_any_byte(data: bytes | bytearray, size: int) -> NDArray[np.void]:
@@ -43,7 +78,8 @@ class DigestCipher(threading.local):
 
     def __init__(self, key: bytes) -> None:
         aes = ciphers.Cipher(ciphers.algorithms.AES(key), ciphers.modes.ECB())
-        self.seal, self.open = aes.encryptor().update, aes.decryptor().update
+        self.seal, self.open = (sealing := aes.encryptor()).update, aes.decryptor().update
+        self.seal_into = sealing.update_into
 
 
 class Cipher:
@@ -55,21 +91,62 @@ class Cipher:
         self.seal: Callable[[bytes, bytes, None], bytes] = scheme.encrypt
         self.open: Callable[[bytes, bytes, None], bytes] = scheme.decrypt  # raises InvalidTag
         self.digests = DigestCipher(hmac.digest(key, b"efface-slot-key-v1", "sha256")) if key else None
+        self._counters = DigestCipher(key) if key and _HAS_BULK else None  # encrypts GCM's counter blocks
         self.entropy, self.tag_bytes = entropy, 4 if key is None else 16  # what sealing adds
         # Tells a wrong key from damage, which would be shredded.
         self.fingerprint = bytes(8) if key is None else hmac.digest(key, b"efface-shelf-key-v1", "sha256")[:8]
 
-    def open_all(self, data: bytes, starts: NDArray[np.integer], ends: NDArray[np.integer]) -> list[bytes]:
-        """Each of these ranges is a nonce and what was sealed with it. Empty for each that is bad."""
+    def open_all(self, data: bytes, starts: Offsets, ends: Offsets) -> Messages:
+        """Each of these ranges is a nonce and what was sealed with it. The message is empty for each that is bad."""
+        sizes = ends - starts - (NONCE_BYTES + self.tag_bytes)
+        if len(starts) and (sizes.min() < 0 or starts.min() < 0 or ends.max() > len(data)):
+            raise ValueError("a range is too short to be sealed, or lies outside the data")
+        if self._counters and len(starts) >= _LEAST_IN_BULK:
+            plain, plain_starts = bytearray(int(sizes.sum())), sizes.cumsum() - sizes
+            sizes = self._crypt(data, np.column_stack([starts, plain_starts, sizes]), plain, is_sealing=False)
+            return Messages(plain, plain_starts.astype(np.uint32), sizes)
         nonces = at_any_byte(data, NONCE_BYTES)[starts].tolist()
         boxes = map(data.__getitem__, map(slice, (starts + NONCE_BYTES).tolist(), ends.tolist()))
         opening, opened = map(self.open, nonces, boxes, repeat(None)), list[bytes]()
         while True:
             try:
                 opened.extend(opening)
-                return opened
+                return Messages.of(opened)
             except InvalidTag:
                 opened.append(b"")
+
+    def seal_all(self, messages: Messages, data: bytearray, starts: Offsets) -> None:
+        """Writes a new nonce and each sealed message to `data`, from these offsets."""
+        count, ends = len(starts), starts + messages.sizes + (NONCE_BYTES + self.tag_bytes)
+        if count and (starts.min() < 0 or ends.max() > len(data)):
+            raise ValueError("a sealed message would lie outside the data")
+        nonces, first = np.empty(count, _NONCE), int.from_bytes(next(self.nonces()))
+        nonces["low"] = lows = np.arange(count, dtype=np.uint64) + np.uint64(first % (1 << 64))
+        nonces["high"] = (first >> 64) + (lows < lows[:1])
+        at_any_byte(data, NONCE_BYTES)[starts] = packed = nonces.view((np.void, NONCE_BYTES))
+        if self._counters and count >= _LEAST_IN_BULK:
+            boxes = np.column_stack([starts.astype(np.int64), messages.starts, messages.sizes])
+            self._crypt(data, boxes, messages.data, is_sealing=True)
+        else:
+            sealed = map(self.seal, packed.tolist(), messages.each(), repeat(None))
+            for start, end, box in zip((starts + NONCE_BYTES).tolist(), ends.tolist(), sealed, strict=True):
+                data[start:end] = box
+
+    def _crypt(
+        self, data: bytes | bytearray, boxes: NDArray[np.int64], plain: bytes | bytearray, is_sealing: bool
+    ) -> NDArray[np.uint32]:
+        """As the library would, for a tenth of what a call for each short message costs. Returns the sizes."""
+        assert self._counters
+        blocks = ((boxes[:, 2] + 31) // 16).cumsum()
+        steps = distinct(np.append(blocks.searchsorted(np.arange(0, blocks[-1], _BLOCKS_A_STEP)), len(boxes))).tolist()
+        sizes = 16 + 16 * np.diff(np.append(0, blocks)[steps])
+        counters, stream = np.empty((2, int(sizes.max()) + 16), np.uint8)
+        at, to, pointer = u8(data), u8(plain), ffi.from_buffer("Box[]", boxes)
+        for (first, end), size in zip(pairwise(steps), sizes.tolist(), strict=True):
+            lib.count_blocks(at, pointer + first, end - first, u8(counters))
+            self._counters.seal_into(counters.data[:size], stream.data)
+            lib.crypt_boxes(at, pointer + first, end - first, u8(stream), to, is_sealing)
+        return boxes[:, 2].astype(np.uint32)
 
     def nonces(self) -> Iterator[bytes]:
         """Counts up from a fresh random point. Nothing stored feeds into it, so an old disk cannot repeat a nonce."""

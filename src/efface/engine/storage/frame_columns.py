@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from efface.engine.heads import Heads, Mask, Rows, keys_in, words_of
 from efface.engine.index.kernel import lib, u8, u32, u64
+from efface.engine.storage.cipher import Messages
 from efface.engine.storage.index_frames import IndexFrame
 
 Number = Literal["seqno", "version", "dim", "model", "parser", "traces"]
@@ -27,14 +28,14 @@ class FrameColumns:
 
     __slots__ = ("_fields", "_plain")
 
-    def __init__(self, plain: bytes, fields: NDArray[np.uint64]) -> None:
+    def __init__(self, plain: bytes | bytearray, fields: NDArray[np.uint64]) -> None:
         self._plain, self._fields = plain, fields
 
     @classmethod
-    def of(cls, opened: list[bytes]) -> "FrameColumns":
-        plain, sizes = b"".join(opened), np.fromiter(map(len, opened), np.uint32, len(opened))
-        fields = np.zeros((len(opened), len(_FIELDS)), np.uint64)
-        lib.split_arrays(u8(plain), u32(sizes), len(sizes), _LEAST_FIELDS, len(_FIELDS), _OF_BYTES, u64(fields))
+    def of(cls, opened: Messages) -> "FrameColumns":
+        (plain, starts, sizes), width = opened, len(_FIELDS)
+        fields = np.zeros((len(sizes), width), np.uint64)
+        lib.split_arrays(u8(plain), u32(starts), u32(sizes), len(sizes), _LEAST_FIELDS, width, _OF_BYTES, u64(fields))
         return cls(plain, fields)
 
     @classmethod
@@ -69,7 +70,7 @@ class FrameColumns:
         places = self.sizes(name).nonzero()[0]
         for place, field in zip(places.tolist(), self._fields[places, _PLACES[name]].tolist(), strict=True):
             size, start = divmod(field, 1 << 32)
-            yield place, self._plain[start : start + size]
+            yield place, bytes(self._plain[start : start + size])
 
     def are_of(self, heads: Heads) -> Mask:
         """Whether each names the key and the seqno of its head, and has a locator for each of its chunks."""

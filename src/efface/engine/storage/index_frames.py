@@ -7,7 +7,7 @@ copy of anything: a record whose index frame is bad is loaded from its content. 
 
 from array import array
 from itertools import repeat
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from efface.base.items import Item, Kind
 from efface.engine.heads import Mask, spans
-from efface.engine.storage.cipher import NONCE_BYTES, Cipher, at_any_byte
+from efface.engine.storage.cipher import NONCE_BYTES, Cipher, Messages, at_any_byte
 from efface.engine.storage.frames import Locators
 
 LEAST_FRAMED_DIM = 64  # A frame repeats the words, so with long texts and narrower vectors it would double the files.
@@ -89,14 +89,15 @@ def most_bytes(frame: IndexFrame, chunks: int) -> int:
     return _MOST_FIXED_BYTES + 8 * chunks + parsed + len(frame.detail)
 
 
-def blank_list_numbers(chunks: int) -> bytes:
-    return bytes(-(-chunks // _CHUNKS_A_BLOCK) * _LISTED.itemsize)
+def list_number_bytes(chunks: Any) -> Any:
+    """Of one record or many."""
+    return -(-chunks // _CHUNKS_A_BLOCK) * _LISTED.itemsize
 
 
 def pack_index_frame(frame: IndexFrame, locators: Locators, origin: int, cipher: Cipher, nonce: bytes) -> bytes:
     """With blank list numbers."""
     frame.locators = array("I", [each - origin for each in locators]).tobytes()
-    return b"".join((nonce, cipher.seal(nonce, _encode(frame), None), blank_list_numbers(len(locators))))
+    return b"".join((nonce, cipher.seal(nonce, _encode(frame), None), bytes(list_number_bytes(len(locators)))))
 
 
 def unpack_index_frame(packed: bytes, chunks: int, cipher: Cipher) -> IndexFrame | None:
@@ -127,7 +128,7 @@ class IndexRegion:
         holds: Mask = (chunks > 0) & (chunks <= (slots["length"] // _LISTED.itemsize).astype(np.int64) * 2 - 4)
         return holds
 
-    def opened(self) -> list[bytes]:
+    def opened(self) -> Messages:
         """Empty for each that is bad."""
         return self._cipher.open_all(bytes(self._room), self._starts, self._sealed_ends)
 

@@ -6,10 +6,9 @@ most of the way. Whatever they leave out, for any reason, the comparison that fo
 
 from collections.abc import AsyncIterator, Callable
 from functools import partial
-from itertools import chain, compress, islice, pairwise, repeat
+from itertools import pairwise
 
 import numpy as np
-from cryptography.exceptions import InvalidTag
 from msgspec import Struct
 from numpy.typing import NDArray
 
@@ -17,26 +16,28 @@ from efface.base.disk import Disk
 from efface.engine.heads import Heads, Mask, Rows, distinct, spans
 from efface.engine.storage import layout
 from efface.engine.storage.appending import Plan
-from efface.engine.storage.cipher import NONCE_BYTES, Cipher, at_any_byte
+from efface.engine.storage.cipher import NONCE_BYTES, Cipher, Messages, Offsets, at_any_byte
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.frames import PREFIX_BYTES
-from efface.engine.storage.index_frames import ListNumbers, blank_list_numbers
+from efface.engine.storage.index_frames import ListNumbers, list_number_bytes
 from efface.engine.storage.layout import SLOT_FIELDS
 from efface.engine.storage.segment import Segment
 from efface.engine.storage.survey import Survey, heads_in
 from efface.engine.table_rows import PLACE
 
 PARCEL_BYTES = 4 << 20  # of content. Writes wait behind a parcel.
-PARCEL_CHUNKS = 4096
-_PREFIX = np.dtype([("length", "<u4"), ("nonce", f"V{NONCE_BYTES}")])
+PARCEL_CHUNKS = 16_384
+_LENGTH = np.dtype("<u4")  # with which a block begins
 
 
 class Parcel(Struct, array_like=True, gc=False):
     slots: bytes  # their offsets and checksums mean nothing
-    blocks: list[bytes]  # of the content
+    content: bytes  # its blocks, end to end
+    block_sizes: bytes
     is_encrypted: bool  # at the sender, which decides how long each block is once it is sealed
-    index_frames: list[bytes] = []
+    index_frames: bytes = b""
+    index_frame_sizes: bytes = b""
     trainings: bytes = b""  # with the lists, the `ListNumbers` of its chunks
     lists: bytes = b""
     search_rules: dict[int, bytes] = {}  # of the sender's index, for each training that it has now
@@ -50,11 +51,17 @@ class Parcel(Struct, array_like=True, gc=False):
         slots = np.frombuffer(self.slots, SLOT_FIELDS)
         return heads_in(slots, np.flatnonzero(slots["kind"] < layout.INDEX_FRAME))
 
+    def blocks(self) -> Messages:
+        return Messages.end_to_end(self.content, np.frombuffer(self.block_sizes, np.uint32))
+
+    def frames(self) -> Messages:
+        return Messages.end_to_end(self.index_frames, np.frombuffer(self.index_frame_sizes, np.uint32))
+
     def list_numbers(self) -> ListNumbers:
         return ListNumbers(np.frombuffer(self.trainings, np.uint32), np.frombuffer(self.lists, np.uint16))
 
     def records(self) -> tuple[Heads, FrameColumns]:
-        heads, frames = self.heads(), FrameColumns.of(self.index_frames)
+        heads, frames = self.heads(), FrameColumns.of(self.frames())
         heads.fields["version"] = frames.numbers("version")
         return heads, frames
 
@@ -75,57 +82,56 @@ async def read_parcels(
         size = int(starts[end - 1] + lengths[end - 1]) - start
         content = await disk.run(partial(disk.read, segment.path, start, size))
         if len(live := first + are_live(survey, items[first:end]).nonzero()[0]):
-            try:
-                blocks = _open_blocks(content, starts[live] - start, starts[live] + lengths[live] - start, cipher)
-            except InvalidTag:
-                raise Corrupt("a block fails its checksum") from None
+            blocks = _open_blocks(content, starts[live] - start, starts[live] + lengths[live] - start, cipher)
             slots = survey.slots.take(spans(survey.firsts[items[live]], survey.places["slots"][items[live]]))
-            parcel = Parcel(slots.tobytes(), blocks, cipher.digests is not None)
+            parcel = Parcel(slots.tobytes(), *_packed(blocks), cipher.digests is not None)
             if with_frames:
                 region = survey.region(items[live])
                 parcel.trainings, parcel.lists = (column.tobytes() for column in region.list_numbers())
-                parcel.index_frames = region.opened()
-                if not all(parcel.index_frames):
-                    raise Corrupt("an index frame fails its checksum")
+                parcel.index_frames, parcel.index_frame_sizes = _packed(region.opened())
             yield parcel
 
 
-def _open_blocks(content: bytes, starts: Rows, ends: Rows, cipher: Cipher) -> list[bytes]:
+def _packed(opened: Messages) -> tuple[bytes, bytes]:
+    if not opened.sizes.all():
+        raise Corrupt("a block fails its checksum")
+    return bytes(opened.data), opened.sizes.tobytes()
+
+
+def _open_blocks(content: bytes, starts: Offsets, ends: Offsets, cipher: Cipher) -> Messages:
     """Of the frames in these ranges. It walks them side by side, a block at a time."""
-    prefixes, found = at_any_byte(content, PREFIX_BYTES), []
+    found, least = [], PREFIX_BYTES + cipher.tag_bytes
+    lengths_at = at_any_byte(content, _LENGTH.itemsize)
     while len(starts):
-        if ((ends - starts < PREFIX_BYTES) | (ends > len(content))).any():
-            raise InvalidTag
+        if ((ends - starts < least) | (ends > len(content))).any():
+            raise Corrupt("a block ends outside its frame")
         found.append(starts)
-        if ((lengths := prefixes[starts].view(_PREFIX)["length"]) <= PREFIX_BYTES).any():
-            raise InvalidTag
+        if ((lengths := lengths_at[starts].view(_LENGTH)) < least).any():
+            raise Corrupt("a block is too short")
         starts = starts + lengths
         starts, ends = starts[starts != ends], ends[starts != ends]
     starts = np.sort(np.concatenate(found))
-    theirs = prefixes[starts].view(_PREFIX)
-    boxes = map(content.__getitem__, map(slice, (starts + PREFIX_BYTES).tolist(), (starts + theirs["length"]).tolist()))
-    return list(map(cipher.open, theirs["nonce"].tolist(), boxes, repeat(None)))
+    return cipher.open_all(content, starts + _LENGTH.itemsize, starts + lengths_at[starts].view(_LENGTH))
 
 
 def add_parcel(plan: Plan, parcel: Parcel, kept: Mask, cipher: Cipher) -> NDArray[np.void]:
     """Adds those of its records that are `kept`, and returns their places."""
-    slots, blocks, frames = np.frombuffer(parcel.slots, SLOT_FIELDS), parcel.blocks, parcel.index_frames
+    slots, blocks, frames = np.frombuffer(parcel.slots, SLOT_FIELDS), parcel.blocks(), parcel.frames()
     firsts = np.flatnonzero(slots["kind"] < layout.INDEX_FRAME)
-    sizes = np.fromiter(map(len, blocks), np.int64, len(blocks)) + PREFIX_BYTES + cipher.tag_bytes
+    sizes = blocks.sizes.astype(np.int64) + PREFIX_BYTES + cipher.tag_bytes
     if not kept.all():
-        theirs = kept[slots["length"][firsts].cumsum(dtype=np.int64).searchsorted(sizes.cumsum())]
-        blocks, frames, sizes = list(compress(blocks, theirs)), list(compress(frames, kept)), sizes[theirs]
+        theirs = kept[slots["length"][firsts].cumsum(dtype=np.int64).searchsorted(sizes.cumsum())].nonzero()[0]
+        blocks, frames, sizes = blocks.take(theirs), frames.take(kept.nonzero()[0]), sizes[theirs]
     counts = layout.slot_counts(slots.take(firsts[kept]))
     slots, lasts = slots.take(spans(firsts[kept], counts)), counts.cumsum() - 1
-    nonces = list(islice(cipher.nonces(), len(blocks) + len(frames)))
-    sealed = list(map(cipher.seal, nonces, blocks + frames, repeat(None)))
-    prefixes = np.empty(len(blocks), _PREFIX)
-    prefixes["length"], prefixes["nonce"] = sizes, np.frombuffer(b"".join(nonces[: len(blocks)]), _PREFIX["nonce"])
-    content = b"".join(chain.from_iterable(zip(prefixes.view(f"V{PREFIX_BYTES}").tolist(), sealed, strict=False)))
-    blanks = map(blank_list_numbers, slots["number"][lasts].tolist())
-    index = b"".join(chain.from_iterable(zip(nonces[len(blocks) :], sealed[len(blocks) :], blanks, strict=True)))
-    if int(slots["length"].sum()) != len(content) + len(index):
+    index_sizes = list_number_bytes(slots["number"][lasts].astype(np.int64)) + frames.sizes + NONCE_BYTES
+    index_sizes += cipher.tag_bytes
+    if (index_sizes != slots["length"][lasts]).any() or sizes.sum() != slots["length"][lasts + 1 - counts].sum():
         raise ValueError("a parcel's slots do not describe its blocks")
+    content, index, starts = bytearray(int(sizes.sum())), bytearray(int(index_sizes.sum())), sizes.cumsum() - sizes
+    at_any_byte(content, _LENGTH.itemsize)[starts] = sizes.astype(_LENGTH).view((np.void, _LENGTH.itemsize))
+    cipher.seal_all(blocks, content, starts + _LENGTH.itemsize)
+    cipher.seal_all(frames, index, index_sizes.cumsum() - index_sizes)
 
     append, firsts = plan.room_for(len(slots), len(index), len(content)), lasts + 1 - counts
     for some, at in (firsts, append.end), (lasts, append.index_end):
