@@ -143,7 +143,7 @@ async def test_filters_hidden_rows_and_common_words_add_little_work(node, rng):
 
 async def test_a_part_that_has_grown_huge_merges_the_runs_that_were_full(node, rng, monkeypatch):
     monkeypatch.setattr(postings, "_FULL_EFFORT", 1 << 14)
-    monkeypatch.setattr(postings, "_HUGE_ROWS", 3500)
+    monkeypatch.setattr(postings, "HUGE_ROWS", 3500)
     model = Model(node, rng)
     await node.load([model.draw(number) for number in range(1000)], 50)
     before = len(node.index._parts[0].postings.runs)

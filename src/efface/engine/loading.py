@@ -15,18 +15,19 @@ import numpy as np
 from efface.base.items import Kind
 from efface.base.tasks import paced
 from efface.engine.cost import STEP_US
-from efface.engine.heads import Rows, distinct
+from efface.engine.heads import Rows
 from efface.engine.index.batch import Fine
+from efface.engine.index.postings import HUGE_ROWS
 from efface.engine.slice import STEP_ITEMS, Slice, cost_us
 from efface.engine.storage.errors import Corrupt
-from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.index_frames import NO_TRAINING, wants_index_frame
+from efface.engine.storage.layout import SLOT_BYTES
 from efface.engine.storage.segment import Front, Segment
-from efface.engine.storage.survey import FRAMED_CHUNKS_A_STEP, Framed, Survey
+from efface.engine.storage.survey import FRAMED_CHUNKS_A_STEP, Framed, Survey, frames_in
 from efface.engine.unconfirmed import Stored
 
 LEAST_SURVEYED_SLOTS = 32  # the records of a smaller segment are parsed sooner than its arrays are set up
-_MOST_KEPT_BYTES = 32 << 20  # of surveys, between the census and the load. The rest are made twice
+_MOST_KEPT_BYTES = 32 << 20  # of fronts, between the census and the load. The rest are read twice
 _READ_AHEAD = 4  # segments
 _READ_ON_A_THREAD_SLOTS = 2048
 
@@ -102,7 +103,7 @@ class _Loading:
         self._read: list[Stored] = []  # and not yet entered
         self._framed: list[Framed] = []  # likewise
         self._cost_us, self._most_effort = 0, FRAMED_CHUNKS_A_STEP
-        self._kept: dict[Segment, Survey | None] = {}  # from the census
+        self._kept: dict[Segment, Front] = {}  # from the census
         self._with_old_meta: list[bytes] = []
 
     async def run(self, is_doubted: bool) -> None:
@@ -112,10 +113,11 @@ class _Loading:
         ]
         listed = await self._take_census(surveyed) if surveyed else {}
         building: asyncio.Future[bool] | None = None  # training takes a thread, and reading need not wait for it
-        async with aclosing(self._surveys([each for each in surveyed if each not in self._kept])) as surveys:
+        async with aclosing(self._fronts([each for each in surveyed if each not in self._kept])) as fronts:
             for done, segment in enumerate(segments, 1):
                 is_read_again = segment in listed and segment not in self._kept
-                survey = await anext(surveys) if is_read_again else self._kept.pop(segment, None)
+                front = await anext(fronts) if is_read_again else self._kept.pop(segment, None)
+                survey = front and self._loader.survey(segment, front)
                 for _ in () if self._slice.closed else self._steps(segment, survey, done == len(segments)):
                     if (building is None or building.done()) and index.due:
                         if building:
@@ -212,30 +214,32 @@ class _Loading:
         census: dict[int, Rows] = {}
         listed, items, rows, dim = {segment: (set[int](), 0) for segment in segments}, 0, 0, 0
         kept_bytes = 0
-        async with aclosing(self._surveys(segments)) as surveys:
+        async with aclosing(self._fronts(segments)) as fronts:
             for segment in segments:
-                survey = await anext(surveys)
-                if (kept_bytes := kept_bytes + (survey.nbytes if survey else 0)) <= _MOST_KEPT_BYTES:
-                    self._kept[segment] = survey
-                if survey is None or not len(framed := survey.is_framed.nonzero()[0]):
+                front = await anext(fronts)
+                if (kept_bytes := kept_bytes + len(front.table) + len(front.room)) <= _MOST_KEPT_BYTES:
+                    self._kept[segment] = front
+                region, newest = frames_in(self._slice.context.cipher, segment, front)
+                items += len(region)
+                if not self._slice.are_current(newest).any():
                     continue
-                items += len(framed)
-                if not self._slice.are_current(newest := FrameColumns.of(survey.region(framed[-1:]).opened()))[0]:
-                    continue
-                numbers, dim = survey.region(framed).list_numbers(), int(newest.numbers("dim")[0])
+                numbers, dim = region.list_numbers(), int(newest.numbers("dim")[0])
                 rows += len(numbers.lists)
-                trainings = set(distinct(numbers.trainings).tolist()) - {NO_TRAINING}
-                listed[segment] = trainings, round(len(survey.slots) * np.mean(numbers.trainings != NO_TRAINING))
+                changes = np.flatnonzero(numbers.trainings[1:] != numbers.trainings[:-1])
+                trainings = {int(numbers.trainings[-1]), *numbers.trainings[changes].tolist()} - {NO_TRAINING}
+                share = np.count_nonzero(numbers.trainings) / len(numbers.trainings)
+                listed[segment] = trainings, round(len(front.table) // SLOT_BYTES * share)
                 for training in trainings:
                     before = census.get(training, np.zeros(0, np.intp))
                     census[training] = np.bincount(numbers.lists[numbers.trainings == training], minlength=len(before))
                     census[training][: len(before)] += before
         self._slice.catalog.heads.reserve(items)
+        self._most_effort *= 2 if rows >= HUGE_ROWS else 1  # each step makes a run, which then needs no merge
         if census:
             await self._index.begin_restoring(census, max(1, rows / items), dim)
         return listed
 
-    async def _surveys(self, segments: list[Segment]) -> AsyncGenerator[Survey | None, None]:
+    async def _fronts(self, segments: list[Segment]) -> AsyncGenerator[Front, None]:
         loader, reads = self._loader, dict[Segment, asyncio.Future[Front]]()
         large = deque(segment for segment in segments if segment.slots > _READ_ON_A_THREAD_SLOTS)
         try:
@@ -244,8 +248,7 @@ class _Loading:
                     later = large.popleft()
                     reads[later] = asyncio.ensure_future(self._disk.run(partial(loader.read_front, later)))
                 await asyncio.sleep(0)
-                front = await reads.pop(segment) if segment in reads else loader.read_front(segment)
-                yield loader.survey(segment, front)
+                yield await reads.pop(segment) if segment in reads else loader.read_front(segment)
         finally:
             for unused in reads.values():
                 if not unused.cancel() and not unused.cancelled():

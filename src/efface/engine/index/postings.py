@@ -20,7 +20,7 @@ T = TypeVar("T")
 
 _FULL_EFFORT, _FULL_DOCUMENTS = 1 << 19, 16_000  # Never merged again, which bounds what erasing one row rewrites.
 # A search looks each word up in each run. In a part of so many rows, a purge has much else to read anyway.
-_HUGE_ROWS, _HUGE_EFFORT, _HUGE_DOCUMENTS = 400_000, 5 << 19, 32_000
+HUGE_ROWS, _HUGE_EFFORT, _HUGE_DOCUMENTS = 400_000, 5 << 19, 32_000
 _MOST_OPEN_POSTINGS = lib.OPEN_POSTINGS  # Every search of words reads them all.
 _INLINE_EFFORT = 1 << 15  # smaller merges are cheaper than a hand-over to a thread
 _ON_LOOP_EFFORT = 4 * _INLINE_EFFORT
@@ -118,7 +118,7 @@ class Postings:
 
     @property
     def _has_grown_huge(self) -> bool:
-        return not self._is_huge and self._rows.taken >= _HUGE_ROWS
+        return not self._is_huge and self._rows.taken >= HUGE_ROWS
 
     async def merge(self, run: OnThread, publish: Callable[[], None]) -> None:
         if self._unsorted:

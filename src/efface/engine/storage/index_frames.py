@@ -140,17 +140,18 @@ class IndexRegion:
 
     def _list_places(self) -> tuple[NDArray[np.intp], NDArray[np.uint32], NDArray[np.intp]]:
         """The offset of each block, what it calls its place, and the place of each chunk among the blocks' fours."""
-        within = spans(np.zeros_like(self._blocks), self._blocks)
-        offsets = self._sealed_ends.repeat(self._blocks) + within * _LISTED.itemsize
+        offsets, blocks = self._sealed_ends, self._blocks
+        if blocks.max(initial=0) > 1:
+            offsets = offsets.repeat(blocks) + spans(np.zeros_like(blocks), blocks) * _LISTED.itemsize
         places = (offsets + self._salt).astype(np.uint32)
-        return offsets, places, spans((self._blocks.cumsum() - self._blocks) * _CHUNKS_A_BLOCK, self._chunks)
+        return offsets, places, spans((blocks.cumsum() - blocks) * _CHUNKS_A_BLOCK, self._chunks)
 
     def list_numbers(self) -> ListNumbers:
-        offsets, places, chunks = self._list_places()
+        offsets, places, used = self._list_places()
         sealed, digests = at_any_byte(self._room, _LISTED.itemsize)[offsets].tobytes(), self._cipher.digests
         blocks = np.frombuffer(digests.open(sealed) if digests else sealed, _LISTED)
-        trainings = blocks["training"] * (blocks["place"] == places)
-        return ListNumbers(trainings.take(chunks // _CHUNKS_A_BLOCK), blocks["lists"].ravel().take(chunks))
+        trainings = (blocks["training"] * (blocks["place"] == places)).repeat(_CHUNKS_A_BLOCK)
+        return ListNumbers(trainings[used], blocks.view(np.uint64)[1::2].copy().view(np.uint16)[used])
 
     def set_list_numbers(self, numbers: ListNumbers) -> None:
         """In `room`. A block stays blank unless one training has placed all of its chunks."""

@@ -75,6 +75,23 @@ def origins_of(places: NDArray[np.void]) -> NDArray[np.uint64]:
     return origin_of(places["segment"].astype(np.uint64), places["offset"].astype(np.uint64))
 
 
+def _name_frames(slots: Slots, segment: Segment, front: Front) -> Mask:
+    starts, ends = layout.ranges_of(slots)
+    is_inside = (segment.start <= starts) & (ends <= segment.start + len(front.room))
+    are_named: Mask = (slots["kind"] == layout.INDEX_FRAME) & IndexRegion.can_hold(slots) & is_inside
+    return are_named
+
+
+def frames_in(cipher: Cipher, segment: Segment, front: Front) -> tuple[IndexRegion, FrameColumns]:
+    """All that its slots seem to name, for a census, and the last of them opened. No slot is checked."""
+    slots = np.frombuffer(front.table, SLOT_FIELDS, len(front.table) // layout.SLOT_BYTES)
+    slots = slots.compress(slots["kind"] == layout.INDEX_FRAME)
+    if not (are_named := _name_frames(slots, segment, front)).all():
+        slots = slots.compress(are_named)
+    region, last = (IndexRegion(front.room, segment.start, segment.id, some, cipher) for some in (slots, slots[-1:]))
+    return region, FrameColumns.of(last.opened())
+
+
 class Survey:
     """The items of a segment's front, oldest first."""
 
@@ -89,25 +106,17 @@ class Survey:
         places["segment"], places["slot"], places["slots"] = segment.id, self.firsts, counts
         places["offset"], places["length"] = starts, ends - starts
         self._lasts = lasts = self.slots.take(self.firsts + counts - 1, mode="clip")
-        starts, ends = layout.ranges_of(lasts)
         self.is_framed: Mask = (
             (heads["kind"] == Kind.RECORD)
             & (heads["flags"] | layout.SEALED == layout.SEALED | layout.HAS_BODY | layout.INDEXED)
-            & (lasts["kind"] == layout.INDEX_FRAME)
-            & IndexRegion.can_hold(lasts)
-            & (segment.start <= starts)
-            & (ends <= segment.start + len(front.room))
+            & _name_frames(lasts, segment, front)
         )
-        self.index_end = int(ends[self.is_framed].max(initial=segment.start))
+        self.index_end = int(layout.ranges_of(lasts)[1][self.is_framed].max(initial=segment.start))
 
     @classmethod
     def of(cls, cipher: Cipher, segment: Segment, front: Front) -> "Survey | None":
         """None unless its slots are all there, and sound."""
         return cls(cipher, segment, front) if front.is_whole and layout.is_sound(front.table) else None
-
-    @property
-    def nbytes(self) -> int:
-        return len(self.room) + self.slots.nbytes + self._heads.nbytes + self._lasts.nbytes
 
     def tail(self, disk: Disk) -> Tail | None:
         """If more slots follow its own."""
