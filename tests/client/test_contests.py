@@ -18,18 +18,22 @@ async def turns(count: int) -> None:
 
 
 class FencingSession:
-    retry_s = 60.0
+    retry_s = pause_s = 60.0
 
     def __init__(self) -> None:
         self.stored, self.requests = list[int](), list[tuple[str, list[int]]]()
-        self.writer = Writer(self)
+        self.writer, self.pauses, self.is_heard = Writer(self), 0, asyncio.Event()
+        self.is_heard.set()
 
-    async def pause(self, rounds: int) -> None:
-        await turns(rounds)
+    async def pause(self, rounds: int, unless=None) -> None:
+        self.pauses += not unless
+        await (asyncio.wait([asyncio.wrap_future(unless)], timeout=self.pause_s) if unless else turns(rounds))
 
     async def call(self, _method, _path, kind, body, **_):
         request = msgspec.json.decode(body)
         self.requests.append((request["seen"], numbers := [record["n"] for record in request["records"]]))
+        if len(self.requests) == 1:
+            await self.is_heard.wait()
         await turns(20)
         if min(numbers) < 0:
             raise Refused(400, "invalid_request", "a bad record")
@@ -54,6 +58,31 @@ async def test_writes_that_come_faster_than_round_trips_do_not_pile_up():
     results = await asyncio.gather(*await session.start(range(300)))
     assert [result.version for [result] in results] == sorted(session.stored) == list(range(300))
     assert len(session.requests) <= 60
+
+
+async def test_one_clients_writes_of_a_record_are_each_sent_once_and_wait_for_no_timer():
+    session = FencingSession()
+    await asyncio.wait_for(asyncio.gather(*await session.start(range(100))), session.pause_s / 2)
+    assert [number for _, numbers in session.requests for number in numbers] == session.stored == list(range(100))
+    assert not session.pauses
+
+
+async def test_a_first_try_that_gets_no_answer_holds_later_writes_up_only_briefly():
+    session = FencingSession()
+    session.pause_s = 0.001
+    session.is_heard.clear()
+    first, *later = await session.start(range(3))
+    await asyncio.wait_for(asyncio.gather(*later), 30)
+    assert session.stored == [1, 2] and not first.done()
+    first.cancel()
+
+
+async def test_dry_runs_of_one_record_go_apart():
+    session = FencingSession()
+    items = ([{"id": "hot", "n": number}] for number in range(3))
+    runs = (session.writer.write("/records", b"records", each, WriteResult, "desk", dry_run=True) for each in items)
+    await asyncio.gather(*runs)
+    assert {len(numbers) for _, numbers in session.requests} == {1}
 
 
 async def test_a_forked_child_neither_sends_nor_waits_for_its_parents_writes():

@@ -43,7 +43,7 @@ class SimulatedClient(AsyncClient):
         answer = await self._world.ask(match.route.name, match.tenant, match.decode(body), match.id)
         return msgspec.json.decode(msgspec.json.encode(answer), type=reply)
 
-    async def pause(self, rounds: int) -> None:
+    async def pause(self, *_: object) -> None:
         await asyncio.sleep(0.05)
 
 

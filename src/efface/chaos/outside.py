@@ -45,7 +45,7 @@ class _RecordedClient(AsyncClient):
             raise Unavailable
         return msgspec.convert(answer, reply)
 
-    async def pause(self, rounds: int) -> None:
+    async def pause(self, *_: object) -> None:
         await asyncio.sleep(0.05)
 
 

@@ -1,11 +1,14 @@
 """Lets a client's concurrent writes of one record share their tries.
 
 The fence passes one call for a record in each round trip. Alone, writes that come faster than that would pile up for
-ever, and each would be sent again for every one that wins. But one call may name a record many times.
+ever, and each would be sent again for every one that wins. But one call may name a record many times. So a write waits
+for the try that is under way, which would only fence it, and then goes at once with all that have waited.
 """
 
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -17,6 +20,7 @@ from efface.base.parts import in_parts
 from efface.client.tries import Try, id_of, with_nonce
 
 SHARED_BYTES = limits.MIB
+PAUSES_FOR_A_FIRST_TRY = 8  # a third of a second. It may have gone to a silent node
 
 
 @dataclass(eq=False)
@@ -24,6 +28,8 @@ class _Entrant:
     item: bytes
     last: Try | None = None  # once that has ended
     reply: Any = None  # with only this item's result. None if the try has failed, and the item must go by itself
+    is_first_try: bool = False
+    stirred: Future[None] = field(default_factory=Future)  # done once it has a reason to look again
 
 
 @dataclass
@@ -34,11 +40,15 @@ class _Contest:
 
     def leave(self, entrant: _Entrant, its_try: Try) -> None:
         """Wherever a signal has interrupted a sender, the others go on."""
+        answered = self.taken if self.sender is entrant else []
+        for each in answered:
+            each.last = its_try
         if self.sender is entrant:
-            for each in self.taken:
-                each.last = its_try
             self.sender, self.taken = None, []
         self.waiting = [each for each in self.waiting if each is not entrant]
+        for each in (*answered, *self.waiting[: not self.sender]):
+            if not each.stirred.done():
+                each.stirred.set_result(None)
 
 
 Send = Callable[[list[bytes], Try], Awaitable[Any]]
@@ -47,7 +57,7 @@ Send = Callable[[list[bytes], Try], Awaitable[Any]]
 class Contests:
     """For threads and for tasks. A caller that gives up leaves at once, so no later `seen` carries its write."""
 
-    def __init__(self, pause: Callable[[], Awaitable[None]]) -> None:
+    def __init__(self, pause: Callable[[Future[None]], Awaitable[None]]) -> None:
         self._pause, self._lock = pause, threading.Lock()
         self._open: dict[tuple[bytes, str], _Contest] = {}
 
@@ -55,35 +65,52 @@ class Contests:
         """Items of one `scope` may go in one request."""
         return bool(self._open) and _name(scope, item) in self._open
 
+    @contextmanager
+    def first_try(self, scope: bytes, item: bytes) -> Iterator[None]:
+        """Around one that its caller sends alone."""
+        name, entrant, contest = _name(scope, item), _Entrant(item, is_first_try=True), _Contest()
+        try:
+            with self._lock:
+                contest = self._open.setdefault(name, contest)
+                contest.sender = contest.sender or entrant
+            yield
+        finally:
+            self._leave(name, contest, entrant, Try(None))
+
     async def enter(
         self, scope: bytes, item: bytes, newest_seen: Callable[[], str | None], send: Send
     ) -> tuple[Try, Any]:
         """One try, by this caller or another, and its reply. No earlier try of the item may be in doubt."""
         name, entrant = _name(scope, item), _Entrant(item)
-        contest, shared = _Contest(), Try(None)
+        contest, shared, pauses = _Contest(), Try(None), 0
         try:
             with self._lock:
                 (contest := self._open.setdefault(name, contest)).waiting.append(entrant)
             while entrant.last is None:
                 shared.seen = newest_seen()  # before any of its callers can have given up
-                if some := self._take(contest, entrant):
+                if some := self._take(contest, entrant, pauses >= PAUSES_FOR_A_FIRST_TRY):
                     shared.seen = with_nonce(shared.seen, [each.item for each in some])
                     await _send_for(some, shared, send)
                     return shared, entrant.reply
-                await self._pause()
+                await self._pause(entrant.stirred)
+                entrant.stirred, pauses = Future(), pauses + 1  # before it looks again
             return entrant.last, entrant.reply
         finally:
-            with self._lock:
-                contest.leave(entrant, shared)
-                if not (contest.waiting or contest.sender) and self._open.get(name) is contest:
-                    del self._open[name]
+            self._leave(name, contest, entrant, shared)
 
-    def _take(self, contest: _Contest, sender: _Entrant) -> list[_Entrant]:
-        """The oldest, if the sender is among them. So a failure that it raises is one of its own write."""
+    def _leave(self, name: tuple[bytes, str], contest: _Contest, entrant: _Entrant, its_try: Try) -> None:
         with self._lock:
-            first = [] if contest.sender else contest.waiting[: limits.BATCH]
-            if sender not in (some := next(in_parts(first, SHARED_BYTES, lambda each: len(each.item)), [])):
+            contest.leave(entrant, its_try)
+            if not (contest.waiting or contest.sender) and self._open.get(name) is contest:
+                del self._open[name]
+
+    def _take(self, contest: _Contest, sender: _Entrant, passes_first_try: bool) -> list[_Entrant]:
+        """The oldest, if the sender is their first. So a failure that it raises is one of its own write."""
+        with self._lock:
+            is_busy = contest.sender and not (passes_first_try and contest.sender.is_first_try)
+            if is_busy or contest.waiting[:1] != [sender]:
                 return []
+            some = next(in_parts(contest.waiting[: limits.BATCH], SHARED_BYTES, lambda each: len(each.item)))
             contest.sender, contest.taken, contest.waiting = sender, some, contest.waiting[len(some) :]
             return some
 

@@ -11,6 +11,7 @@ import random
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import Future
 from contextvars import ContextVar
 from typing import TypeVar, cast
 
@@ -181,9 +182,9 @@ class Session:
             if isinstance(error, OSError) and is_interruption(error):
                 raise
 
-    async def pause(self, rounds: int) -> None:
+    async def pause(self, rounds: int, unless: Future[None] | None = None) -> None:
         longest_s = min(LONGEST_PAUSE_S, FIRST_PAUSE_S * 2 ** min(rounds - 1, 10))
-        await self.transport.sleep(longest_s * random.uniform(0.5, 1))
+        await self.transport.sleep(longest_s * random.uniform(0.5, 1), unless)
 
 
 class _NoNodeBehind(Unavailable):

@@ -49,7 +49,8 @@ class Transport(Protocol):
     def start(self, chore: Chore) -> None:
         """Runs it in the background."""
 
-    async def sleep(self, seconds: float) -> None: ...
+    async def sleep(self, seconds: float, unless: Future[None] | None = None) -> None:
+        """It ends early once `unless` is done."""
 
     def close(self) -> None: ...
 
@@ -151,8 +152,11 @@ class BlockingTransport:
 
         threading.Thread(target=run, name="efface-probe", daemon=True).start()
 
-    async def sleep(self, seconds: float) -> None:
-        time.sleep(seconds)
+    async def sleep(self, seconds: float, unless: Future[None] | None = None) -> None:
+        if unless:
+            wait([unless], seconds)
+        else:
+            time.sleep(seconds)
 
     def close(self) -> None:
         """A probe that is under way closes its own connection."""
@@ -261,9 +265,9 @@ class AsyncioTransport:
         self._chores.add(task)
         task.add_done_callback(self._chores.discard)
 
-    async def sleep(self, seconds: float) -> None:
+    async def sleep(self, seconds: float, unless: Future[None] | None = None) -> None:
         self._check_loop()
-        await asyncio.sleep(seconds)
+        await (asyncio.wait([asyncio.wrap_future(unless)], timeout=seconds) if unless else asyncio.sleep(seconds))
 
     def close(self) -> None:
         self._check_loop()

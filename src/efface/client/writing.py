@@ -7,6 +7,7 @@ whose fate is unknown goes again with the same `seen`, so that no item is stored
 import functools
 import time
 from collections.abc import Iterable
+from contextlib import nullcontext
 from typing import Any, Protocol, TypeVar
 
 import msgspec
@@ -56,7 +57,7 @@ class Writer:
         """One result for each item, in order."""
         more = b"" if model is None else b',"model":%b' % msgspec.json.encode(model)
         more += b',"dry_run":true' * dry_run
-        settle = functools.partial(self._settle, path, field, result, tenant, more)
+        settle = functools.partial(self._settle, path, field, result, tenant, more, dry_run)
         places: list[int] = []
         parts = batches_by_id(items, limits.BATCH, places) if dry_run else batches(items, limits.BATCH)
         results = [each for batch in parts for each in await settle(batch)]
@@ -68,7 +69,14 @@ class Writer:
         return self._seen
 
     async def _settle(
-        self, path: str, field: bytes, result: type[Result], tenant: str | None, more: bytes, batch: list[bytes]
+        self,
+        path: str,
+        field: bytes,
+        result: type[Result],
+        tenant: str | None,
+        more: bytes,
+        is_dry: bool,
+        batch: list[bytes],
     ) -> list[Result]:
         session, tokens, contests = self._session, self._tokens(), self._contests()
         seen = None if tenant is None else with_nonce(tokens.get(tenant) or blank_token(), batch)
@@ -76,7 +84,7 @@ class Writer:
         waiting = list(range(len(batch)))
         doubted: set[int] = set()  # those that a try with this `seen` may have stored
         deadline, rounds = time.monotonic() + session.retry_s, 0
-        scope, may_share = path.encode() + more, field == b"records" and len(batch) == 1
+        scope, may_share = path.encode() + more, field == b"records" and len(batch) == 1 and not is_dry
 
         async def send(items: list[bytes], this: Try) -> Any:
             async def doubt() -> None:
@@ -112,7 +120,9 @@ class Writer:
                     seen, doubted = last.seen, set(waiting)
                     continue
             try:
-                reply, seen = reply or await send_waiting(last), last.seen
+                is_first_try = may_share and rounds == 1 and reply is None
+                with contests.first_try(scope, batch[0]) if is_first_try else nullcontext():
+                    reply, seen = reply or await send_waiting(last), last.seen
             except Refused as refusal:
                 raise (
                     after_some(refusal) if rounds > 1 and (doubted or len(waiting) < len(batch)) else refusal
