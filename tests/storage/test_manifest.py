@@ -109,7 +109,7 @@ def test_the_thread_of_a_cancelled_sync_neither_lowers_a_count_nor_brings_a_segm
         manifest = Manifest(disk := MemoryDisk(), MANIFEST)
         await manifest.note(TENANT, {1: 5, 2: 5, 3: 5})
         await manifest.strike(TENANT, [1])
-        manifest.raise_listed(TENANT, {1: 6, 2: 4, 3: 6})
+        manifest.raise_listed({TENANT: {1: 6, 2: 4, 3: 6}})
         disk.power_loss()
         assert Manifest(disk, MANIFEST).slots(TENANT) == {2: 5, 3: 6}
 

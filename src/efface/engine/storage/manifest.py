@@ -8,7 +8,7 @@ One more entry has the last change that the replica has synced, which outlasts t
 """
 
 import threading
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from struct import Struct
 
@@ -60,14 +60,16 @@ class Manifest:
         if is_due:
             await self._disk.run(self._flush)
 
-    def raise_listed(self, tenant: bytes, synced: Mapping[int, int]) -> None:
+    def raise_listed(self, synced: Mapping[bytes, Mapping[int, int]]) -> None:
         """For the thread that has synced the segments, which spares `note` a call of its own unless one is new.
 
         It adds no segment: the thread of a cancelled caller goes on, and must not bring back one that was struck out.
         """
+        is_due = False
         with self._changing:
-            listed = self._entries.get(tenant, {})
-            is_due = self._raise(tenant, {segment: slots for segment, slots in synced.items() if segment in listed})
+            for tenant, own in synced.items():
+                listed = self._entries.get(tenant, {})
+                is_due |= self._raise(tenant, {segment: slots for segment, slots in own.items() if segment in listed})
         if is_due:
             self._flush()
 
@@ -157,8 +159,11 @@ class Listing:
     async def note(self, synced: Mapping[int, int]) -> None:
         await self._manifest.note(self._tenant, synced)
 
-    def raise_listed(self, synced: Mapping[int, int]) -> None:
-        self._manifest.raise_listed(self._tenant, synced)
-
     async def strike(self, segments: Iterable[int]) -> None:
         await self._manifest.strike(self._tenant, segments)
+
+
+def raise_listed(synced: Sequence[tuple[Listing, Mapping[int, int]]]) -> None:
+    """As `Manifest.raise_listed`, for slices of one replica."""
+    if synced:
+        synced[0][0]._manifest.raise_listed({listing._tenant: slots for listing, slots in synced})
