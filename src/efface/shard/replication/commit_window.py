@@ -1,0 +1,73 @@
+"""Group commit for a steady stream of small writes: each waits a moment for others, and they then begin together.
+
+They share their messages, syncs and wake-ups, which are half of a lone write's cost. But callers that each wait for a
+reply before they write again would only be slowed. So every cycle begins with a trial that has no window, and the
+window stays shut for the rest of a cycle in which the rate has fallen from that. Such callers may write to any shard,
+so all primaries take their cycles from the wall clock. Only speed depends on it. See journal/help-desk-costs.md.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+WINDOW_S = 0.05
+ENOUGH_WRITES = 6  # to end a window early
+SLOT_MS, SLOTS_A_CYCLE = 500, 20  # the trial is the first
+LEAST_IN_TRIAL = 10  # writes. With fewer, most would wait for nobody
+LEAST_SHARE = 0.6  # of the trial's rate
+
+
+class CommitWindow:
+    def __init__(self, wall_ms: Callable[[], int]) -> None:
+        self._wall_ms, self._slot = wall_ms, 0
+        self._in_trial = self._slow_in_trial = self._since_trial = self._under_way = 0
+        self._has_overlap = False  # in the trial. If not, there may be only one caller
+        self._is_in_use = False
+        self._waiting: list[asyncio.Future[None]] = []
+        self._timer: asyncio.TimerHandle | None = None
+
+    def arrive(self) -> asyncio.Future[None] | None:
+        """What the write is to wait for, if anything. `leave` must follow its end."""
+        if (slot := self._wall_ms() // SLOT_MS) != self._slot:
+            self._begin_slot(slot)
+        if slot % SLOTS_A_CYCLE:
+            self._since_trial += 1
+        else:
+            self._in_trial += 1
+            self._has_overlap |= bool(self._under_way)
+        self._under_way += 1
+        if not self._is_in_use or len(self._waiting) + 1 >= ENOUGH_WRITES:
+            return self._end_window() if self._waiting else None
+        loop = asyncio.get_running_loop()
+        self._timer = self._timer or loop.call_later(WINDOW_S, self._release)
+        self._waiting.append(released := loop.create_future())
+        return released
+
+    def leave(self, took_s: float) -> None:
+        self._under_way -= 1
+        self._slow_in_trial += took_s > WINDOW_S
+
+    def _begin_slot(self, slot: int) -> None:
+        (cycle, place), (last_cycle, last_place) = divmod(slot, SLOTS_A_CYCLE), divmod(self._slot, SLOTS_A_CYCLE)
+        self._slot = slot
+        if cycle != last_cycle:
+            self._in_trial = self._slow_in_trial = self._since_trial = 0
+            self._has_overlap = self._is_in_use = False
+        elif not last_place:
+            has_time = 2 * self._slow_in_trial < self._in_trial  # which those that wait for a far bundle have not
+            self._is_in_use = place == 1 and has_time and self._has_overlap and self._in_trial >= LEAST_IN_TRIAL
+        else:
+            self._is_in_use &= place > 0 and self._since_trial >= LEAST_SHARE * self._in_trial * (place - 1)
+
+    def _end_window(self) -> asyncio.Future[None]:
+        """The write that ends it goes last, so all keep their order."""
+        self._waiting.append(released := asyncio.get_running_loop().create_future())
+        asyncio.get_running_loop().call_soon(self._release)
+        return released
+
+    def _release(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        waiting, self._waiting, self._timer = self._waiting, [], None
+        for released in waiting:
+            if not released.done():
+                released.set_result(None)

@@ -1,0 +1,67 @@
+"""A steady stream of small writes is committed in groups, and callers that wait for each reply are not slowed."""
+
+import asyncio
+import itertools
+import random
+
+import pytest
+
+from efface.shard import calls
+from efface.shard.replication import commit_window
+from tests.simulation.plain import record
+from tests.simulation.scripted import Tenant, simulated
+
+CYCLE_S = commit_window.SLOT_MS * commit_window.SLOTS_A_CYCLE / 1000
+
+
+def note_batches(shop: Tenant) -> list[int]:
+    """How many changes each message to a backup has."""
+
+    def note(_, __, call):
+        if isinstance(call, calls.Replicate) and call.changes:
+            sizes.append(len(call.changes))
+
+    sizes: list[int] = []
+    shop.world.wires.taps.append(note)
+    return sizes
+
+
+@simulated()
+async def test_writes_that_come_by_themselves_share_their_commits(shop, monkeypatch):
+    monkeypatch.setattr(commit_window, "SLOTS_A_CYCLE", 4)
+    tenants, rng = [shop.other(f"t{number}") for number in range(3)], random.Random(0)
+    for tenant in tenants:
+        await tenant.store(record("first", "text"))
+    sizes, writes = note_batches(shop), []
+    for number in range(600):
+        writes.append(shop.world.spawn(rng.choice(tenants).store(record(f"r{number}", "text"))))
+        await asyncio.sleep(rng.expovariate(100))
+    await asyncio.gather(*writes)
+    assert sum(sizes) == 2 * len(writes) and len(sizes) < 0.6 * sum(sizes)
+    assert sum([len(await tenant.found("text")) for tenant in tenants]) == len(writes) + len(tenants)
+
+
+@pytest.mark.parametrize(("callers", "least_share"), [(1, 1.0), (4, 0.9)])
+def test_callers_that_wait_for_each_reply_keep_their_rate(callers, least_share):
+    async def count_writes(window: commit_window.CommitWindow | None) -> int:
+        async def keep_writing() -> None:
+            while loop.time() < ends_s:
+                if window and (released := window.arrive()):
+                    await released
+                await asyncio.sleep(0.02)
+                next(count)
+                if window:
+                    window.leave(0.02)
+
+        loop, count = asyncio.get_running_loop(), itertools.count()
+        ends_s = loop.time() + 2 * CYCLE_S + 0.01
+        await asyncio.gather(*(keep_writing() for _ in range(callers)))
+        return next(count)
+
+    async def script(_):
+        clock = asyncio.get_running_loop().time
+        window = commit_window.CommitWindow(lambda: int(1000 * clock()))
+        windowed, plain = await asyncio.gather(count_writes(window), count_writes(None))
+        assert windowed >= least_share * plain
+
+    simulated(nodes=1)(script)()
