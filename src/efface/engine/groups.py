@@ -11,6 +11,7 @@ from operator import attrgetter
 from typing import TypeVar
 
 from efface.engine.slice import Slice
+from efface.engine.storage.segment_store import SegmentStore
 
 T = TypeVar("T")
 
@@ -36,3 +37,8 @@ async def in_groups(slices: Iterable[Slice], work: Callable[[list[Slice]], Await
             if result := await work(group):
                 return result
     return None
+
+
+async def sync_together(slices: Iterable[Slice]) -> None:
+    """It spares the `sync` of each, which must follow, most of its work."""
+    await SegmentStore.sync_together(slice_.segment_store for slice_ in slices if not slice_.closed)
