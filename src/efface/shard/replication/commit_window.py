@@ -20,7 +20,7 @@ class CommitWindow:
     def __init__(self, wall_ms: Callable[[], int]) -> None:
         self._wall_ms, self._slot = wall_ms, 0
         self._in_trial = self._slow_in_trial = self._since_trial = self._under_way = 0
-        self._has_overlap = False  # in the trial. If not, there may be only one caller
+        self._overlap_slot = -SLOTS_A_CYCLE  # the last in which two were under way at once, so there are two callers
         self._is_in_use = False
         self._waiting: list[asyncio.Future[None]] = []
         self._timer: asyncio.TimerHandle | None = None
@@ -33,7 +33,8 @@ class CommitWindow:
             self._since_trial += 1
         else:
             self._in_trial += 1
-            self._has_overlap |= bool(self._under_way)
+        if self._under_way:
+            self._overlap_slot = slot
         self._under_way += 1
         if not self._is_in_use or len(self._waiting) + 1 >= ENOUGH_WRITES:
             return self._end_window() if self._waiting else None
@@ -51,10 +52,11 @@ class CommitWindow:
         self._slot = slot
         if cycle != last_cycle:
             self._in_trial = self._slow_in_trial = self._since_trial = 0
-            self._has_overlap = self._is_in_use = False
+            self._is_in_use = False
         elif not last_place:
             has_time = 2 * self._slow_in_trial < self._in_trial  # which those that wait for a far bundle have not
-            self._is_in_use = place == 1 and has_time and self._has_overlap and self._in_trial >= LEAST_IN_TRIAL
+            is_steady = self._in_trial >= LEAST_IN_TRIAL and slot - self._overlap_slot <= SLOTS_A_CYCLE
+            self._is_in_use = place == 1 and has_time and is_steady
         else:
             self._is_in_use &= place > 0 and self._since_trial >= LEAST_SHARE * self._in_trial * (place - 1)
 
