@@ -1,6 +1,14 @@
 /* A reader's loops that look terms and values up in a run, and work out which of its documents pass a filter. */
 #include "runs.h"
 
+enum { FEW_TERMS = 6, CHAINS = 2048 };
+
+/* An open run has a posting for each word. This adds one to the term's, which begin at `first`, and returns their end. */
+INLINE uint32_t add_word(uint32_t *made, uint32_t first, uint32_t end, uint32_t posting) {
+    if (end == first || posting >> 16 != made[end - 1] >> 16) return made[end] = posting, end + 1;
+    return made[end - 1] = once_more(made[end - 1]), end;
+}
+
 /* Those of an open run, whose room is a multiple of 32, are made at the end of `made`. */
 Postings find_term(Reader *reader, const Run *run, uint64_t hash) {
     const Term *terms = terms_of(reader->arena, run);
@@ -16,13 +24,29 @@ Postings find_term(Reader *reader, const Run *run, uint64_t hash) {
     for (size_t start = 0; run->terms == OPEN && start < run->postings; start += 32) {
         uint64_t any = 0;
         FOR(i, 32) any += hashes[start + i] == hash;
-        for (size_t i = start; any && i < MIN(start + 32, run->postings) && end < OPEN_POSTINGS; i++) {
-            if (hashes[i] != hash) continue;
-            if (end == first || postings[i] >> 16 != made[end - 1] >> 16) made[end++] = postings[i];
-            else made[end - 1] = once_more(made[end - 1]);
-        }
+        for (size_t i = start; any && i < MIN(start + 32, run->postings) && end < OPEN_POSTINGS; i++)
+            if (hashes[i] == hash) end = add_word(made, first, end, postings[i]);
     }
     return (Postings){0, made + first, (reader->work->made_count = end) - first};
+}
+
+/* Sets `of` to the postings of each term. For more than a few, an open run's words are first chained by their hashes. */
+void find_terms(Reader *reader, const Run *run) {
+    Work *work = reader->work;
+    bool is_chained = run->terms == OPEN && work->terms > FEW_TERMS && run->postings <= OPEN_POSTINGS;
+    work->made_count = 0;
+    FOR(t, is_chained ? 0 : work->terms) work->of[t] = find_term(reader, run, work->weights[t].hash);
+    if (!is_chained) return;
+    const uint64_t *hashes = hashes_of(reader->arena, run);
+    uint16_t firsts[CHAINS] = {0}, nexts[OPEN_POSTINGS]; /* a place + 1, or 0 */
+    for (size_t i = run->postings, chain; i--;) nexts[i] = firsts[chain = hashes[i] / 2 % CHAINS], firsts[chain] = i + 1;
+    FOR(t, work->terms) {
+        uint64_t hash = work->weights[t].hash, first = work->made_count, end = first;
+        for (size_t i = firsts[hash / 2 % CHAINS]; i && end < OPEN_POSTINGS; i = nexts[i - 1])
+            if (hashes[i - 1] == hash) end = add_word(work->made, first, end, postings_of(reader->arena, run)[i - 1]);
+        work->of[t] = (Postings){0, work->made + first, (work->made_count = end) - first};
+    }
+    reader->budget -= 2 * run->postings + LOOKUP_COST * work->terms;
 }
 
 static void mark_term(Reader *reader, const Run *run, uint64_t hash, uint64_t *marks) {

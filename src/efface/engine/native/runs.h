@@ -73,4 +73,5 @@ INLINE size_t word_end(const Weight *weights, size_t terms, size_t first) {
 }
 
 Postings find_term(Reader *reader, const Run *run, uint64_t hash);
+void find_terms(Reader *reader, const Run *run);
 size_t pass_filter(Reader *reader, const View *view, const Run *run);

@@ -80,8 +80,7 @@ void count_holders(Reader *reader, const View *view) {
         FOR(r, count) runs[r] = run_at(reader, view->source.runs + done++ * sizeof(Run));
         touch_terms(reader->arena, runs, count, work);
         FOR(r, count) {
-            work->made_count = 0;
-            FOR(t, work->terms) work->of[t] = find_term(reader, runs + r, work->weights[t].hash);
+            find_terms(reader, runs + r);
             FOR(t, work->terms) work->weights[t].holders += holders_of(work->of[t]);
             if (view->only_live) discount(reader, &view->source, runs + r);
         }
@@ -247,9 +246,9 @@ static void match_run(Reader *reader, const View *view, Offset at) {
     bool is_few = is_filtered && 64 * passed <= size;
     uint32_t *touched = work->touched, count = 0, later = 0, columns = 0;
     int32_t *sums = work->sums, most = 0, rest = 0, least = least_match(work);
-    work->made_count = 0, touch_terms(reader->arena, &run, passed > 0, work);
-    FOR(t, passed ? work->terms : 0) {
-        of[t] = find_term(reader, &run, work->weights[t].hash);
+    if (!passed) return;
+    touch_terms(reader->arena, &run, 1, work), find_terms(reader, &run);
+    FOR(t, work->terms) {
         int32_t bound = of[t].column || of[t].count ? (int32_t)work->weights[t].bound + 1 : 0;
         if (most += bound, of[t].column || (is_few && of[t].count > 16 * passed))
             work->later[later++] = t, rest += bound;
