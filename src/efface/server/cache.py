@@ -10,7 +10,6 @@ of it. So an entry is made only from this node's replicas, and is void once the 
 from collections.abc import Callable, Iterable
 from itertools import repeat
 from operator import itemgetter
-from typing import NamedTuple
 
 import msgspec
 
@@ -28,12 +27,13 @@ _hinted = itemgetter(_HINTED)
 key_of = msgspec.msgpack.Encoder().encode  # of a query
 
 
-class Entry(NamedTuple):
+class Entry(msgspec.Struct, gc=False):
     erased_at: int
     opened: int  # what the board said of the tenant's shards
     writes: int  # a number that changes with any write to the tenant
     made_s: float
     hits: bytes
+    is_repeated: bool  # its query has come again, which has earned credit once
 
 
 def hint_of(query: Query) -> int:
@@ -61,7 +61,8 @@ class ResultCache:
         key = view.key
         for generation in self._young, self._old:
             if key in generation and (entry := generation[key].get(query)):
-                self._credit = min(MOST_CREDIT, self._credit + FILLS_A_REPEAT)
+                if not entry.is_repeated:  # or a few hot queries would have every other result stored, and pushed out
+                    self._credit, entry.is_repeated = min(MOST_CREDIT, self._credit + FILLS_A_REPEAT), True
                 recent = self._now_s() - entry.made_s < STALE_S or entry.writes == self._writes(view)
                 return (
                     entry.hits if recent and entry.erased_at == view.erased_at and entry.opened == view.opened else None
@@ -77,7 +78,7 @@ class ResultCache:
 
     def put(self, view: SearchView, query: bytes, writes: int, hits: bytes, hint: int = 0) -> None:
         """`writes` is from before the search."""
-        key, entry = view.key, Entry(view.erased_at, view.opened, writes, self._now_s(), hits)
+        key, entry = view.key, Entry(view.erased_at, view.opened, writes, self._now_s(), hits, hint in self.hints)
         if key not in self._young:
             self._young[key] = {}
         self._young[key][query] = entry
