@@ -43,6 +43,12 @@ def test_dear_searches_are_packed_less_tightly():
     assert set(widths(width, 670, 200, search_s=0.001)[25:]) == {3}
 
 
+@pytest.mark.parametrize("first", [1, PROCESSES])
+def test_they_are_not_spread_so_thinly_that_none_is_batched_while_fewer_can_carry_them(first):
+    (width := Width(PROCESSES)).value = first
+    assert set(widths(width, 1000, 200, search_s=0.0008)[60:]) == {2}
+
+
 @pytest.mark.parametrize(("rate", "search_s", "waking_s"), [(670, 0.0002, 0.0006), (1000, 0.0003, 0.0014)])
 def test_cheap_searches_are_gathered_though_each_wakes_a_process_while_they_are_spread(rate, search_s, waking_s):
     width = Width(PROCESSES)

@@ -108,7 +108,11 @@ class Width:
         # Not by all the time spent: searches that are spread thinly seem dear, and would then never be gathered.
         search_s = sum(load.searching for load in loads) / max(searches, 1)
         fill = FILL / min(max(search_s / CHEAP_SEARCH_S, 1), 2)
-        self._needs.append(need := sum(map(_work, loads)) / (fill - OVERHEAD))
+        work, batching = sum(map(_work, loads)), searches // UNBATCHED
+        need = work / (fill - OVERHEAD)
+        if need > batching >= work / (FILL - OVERHEAD):  # on more, each search would pay for a wake-up and a round
+            need, fill = batching, FILL
+        self._needs.append(need)
         # One saturated process may show only a stall, so it brings one more, and not all.
         any_saturated = any(load.busy >= SATURATED for load in loads[: self.value])
         is_too_full = busy > fill + TOO_FULL
