@@ -2,7 +2,8 @@
 
 python experiments/benchmarks/rows_on_disk.py FOLDER [--rate 1000] [--seconds 8] [--kept 1 --kept 0.33 --kept 0]
 
-The first run loads the folder, and later ones, of any commit, use it again. `--kept` is the share of each file that
+The first run loads the folder as `--model` says, and later ones, of any commit, use it again.
+ `--kept` is the share of each file that
 stays in the page cache: the rest is dropped four times a second. The quantiles are of the searches that were served.
 """
 
@@ -24,14 +25,20 @@ import uvloop
 from efface.bench.workload import Workload, tenant_name
 from efface.node.local import LocalCluster, NodeGroup
 
-CHUNKS, TENANTS, DIM = 300_000, 100, 384
+MODELS = {  # the workload; nodes and shards; more options of the load
+    "wide": (Workload(500_000, 100, 384), 1, 1, ""),
+    "narrow": (Workload(6_000_000, 3333, 8), 1, 2, "--words 0 --least-text"),
+    "spread": (Workload(3_000_000, 1, 8), 6, 12, "--words 0 --least-text --shard-chunks 250000"),
+}
 
 
-def load(folder: Path) -> None:
-    with LocalCluster(folder, 1, 1, workers=1, stores=1, index_memory_mb=1) as cluster:
+def load(folder: Path, model: str) -> None:
+    workload, nodes, shards, more = MODELS[model]
+    with LocalCluster(folder, nodes, shards, workers=1, stores=2, index_memory_mb=1) as cluster:
         cluster.wait_healthy()
-        sizes = f"--chunks {CHUNKS} --tenants {TENANTS} --dim {DIM} --summaries-per-record 0"
+        sizes = f"--chunks {workload.chunks} --tenants {workload.tenants} --dim {workload.dim} {more}"
         command = f"-m efface bench --cluster {cluster.client_toml} --stage load --no-snapshot {sizes}"
+        command += " --summaries-per-record 0"
         subprocess.run([sys.executable, *command.split()], stdout=subprocess.DEVNULL)
         cluster.stop()
 
@@ -48,23 +55,25 @@ def keep_dropping(folder: Path, kept: float, stop: threading.Event) -> None:
             return
 
 
-async def search(group: NodeGroup, rate: float, seconds: float, extra: dict, connections: int) -> np.ndarray:
+async def search(group: NodeGroup, options: argparse.Namespace, seconds: float) -> np.ndarray:
     """Open loop. Returns each search's latency."""
-    workload, rng, count = Workload(CHUNKS, TENANTS, DIM), np.random.default_rng(), int(rate * seconds)
-    me, idle, latencies = group.configs[0].me, asyncio.Queue(), []
-    for _ in range(connections):
-        idle.put_nowait(await asyncio.open_connection(me.host, me.port))
+    rate, extra = options.rate, json.loads(options.extra)
+    workload, rng, count = MODELS[options.model][0], np.random.default_rng(), int(rate * seconds)
+    idle, latencies = asyncio.Queue(), []
+    for number in range(options.connections):
+        me = group.configs[number % len(group.configs)].me
+        idle.put_nowait((me, *await asyncio.open_connection(me.host, me.port)))
 
     async def one(tenant: int, vector: np.ndarray, due_s: float) -> None:
+        me, reader, writer = await idle.get()
         body = json.dumps({"vector": base64.b64encode(vector.astype("<f4")).decode()} | extra)
         head = f"POST /v1/tenants/{tenant_name(tenant)}/search HTTP/1.1\r\nHost: {me.host}:{me.port}\r\n"
         head += f"Authorization: Bearer {group.token}\r\nContent-Type: application/json\r\nContent-Length: {len(body)}"
-        reader, writer = await idle.get()
         writer.write(f"{head}\r\n\r\n{body}".encode())
         answer = (await reader.readuntil(b"\r\n\r\n")).lower()
         reply = await reader.readexactly(int(answer.partition(b"content-length: ")[2].split()[0]))
         latencies.append(time.monotonic() - due_s if reply.count(b'"score"') == 10 else np.inf)
-        idle.put_nowait((reader, writer))
+        idle.put_nowait((me, reader, writer))
 
     asked = zip(workload.query_tenants(rng, count), workload.query_vectors(rng, count), strict=True)
     due_s, tasks = time.monotonic(), []
@@ -77,13 +86,14 @@ async def search(group: NodeGroup, rate: float, seconds: float, extra: dict, con
 
 
 def cpu_s(group: NodeGroup) -> float:
-    return sum(sum(each.cpu_times()[:2]) for each in psutil.Process(group.pid(0)).children(recursive=True))
+    nodes = [psutil.Process(group.pid(node)) for node in range(len(group.configs))]
+    return sum(sum(each.cpu_times()[:2]) for node in nodes for each in node.children(recursive=True))
 
 
 def outwait_start(group: NodeGroup) -> None:
     """A node reads all its content once after it starts."""
     before_s = 0.0
-    while (now_s := cpu_s(group)) - before_s > 0.12:
+    while (now_s := cpu_s(group)) - before_s > 0.12 * len(group.configs):
         before_s = now_s
         time.sleep(1.5)
     print("idle", flush=True)
@@ -91,18 +101,19 @@ def outwait_start(group: NodeGroup) -> None:
 
 def main(options: argparse.Namespace) -> None:
     if not options.folder.exists():
-        load(options.folder)
-    group, extra = NodeGroup(options.folder), json.loads(options.extra)
-    group.start(0)
+        load(options.folder, options.model)
+    group = NodeGroup(options.folder)
+    for node in range(len(group.configs)):
+        group.start(node)
     try:
         group.wait_healthy()
         outwait_start(group)
         for kept in options.kept or (1, 0.33, 0):
             threading.Thread(target=keep_dropping, args=(options.folder, kept, stop := threading.Event())).start()
             try:
-                uvloop.run(search(group, options.rate, 2, extra, options.connections))
+                uvloop.run(search(group, options, 2))
                 began_s = cpu_s(group)
-                latencies = uvloop.run(search(group, options.rate, options.seconds, extra, options.connections))
+                latencies = uvloop.run(search(group, options, options.seconds))
                 each_us = (cpu_s(group) - began_s) / len(latencies) * 1e6
             finally:
                 stop.set()
@@ -116,6 +127,7 @@ def main(options: argparse.Namespace) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
+    parser.add_argument("--model", choices=MODELS, default="wide")
     parser.add_argument("--rate", type=float, default=1000)
     parser.add_argument("--seconds", type=float, default=8)
     parser.add_argument("--connections", type=int, default=128)

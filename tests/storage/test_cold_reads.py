@@ -20,7 +20,7 @@ from tests.fakes.disk import MemoryDisk
 from tests.storage.test_segment_store import FOLDER, shapes
 
 CIPHER, DATA = Cipher(bytes(32)), bytes(range(251)) * 4000
-PREADV2, IO_SETUP, IO_GETEVENTS, IO_SUBMIT = 327, 206, 208, 209  # on x86-64
+PREADV2, IO_SETUP, IO_GETEVENTS, IO_SUBMIT, OPENAT2 = 327, 206, 208, 209, 437  # on x86-64
 
 
 def stored(disk):
@@ -102,11 +102,21 @@ def test_spans_are_read_as_asked_and_from_the_file_that_has_the_name_now(files, 
     check_every_way(files, DATA[::-1])
 
 
-def test_the_loop_opens_no_file_and_a_groups_first_miss_ends_it(files):
+def test_the_loop_opens_no_file_that_it_would_wait_for_and_a_groups_first_miss_ends_it(files, monkeypatch):
+    monkeypatch.setattr(os, "open", None)
     asked = Spans(["file", "none", "file", "file"], [0] * 4, [3] * 4, [0, 0, 0, 1])
-    assert files.cached(asked) == [b""] * 4
-    files.read(asked, [0, 0])
     assert files.cached(asked) in ([DATA[:3], b"", b"", DATA[:3]], [b""] * 4)  # some file systems cannot tell
+
+
+def test_no_more_files_stay_open_than_the_limit_leaves_room_for(tmp_path, monkeypatch):
+    monkeypatch.setattr(spans, "_MOST_OPEN_FILES", 40)
+    files, before = FileSpans(tmp_path), len(os.listdir("/proc/self/fd"))
+    for name in map(str, range(200)):
+        (tmp_path / name).write_text(name)
+        asked = Spans([name], [0], [3], [0])
+        assert files.cached(asked) == [name.encode()] or files.read(asked, [0]) == [name.encode()]
+        assert files.read_directly(asked) == [name.encode()]
+    assert 30 <= len(os.listdir("/proc/self/fd")) - before <= 40
 
 
 def test_a_buffer_that_keeps_what_was_read_is_found(files, monkeypatch):
@@ -143,7 +153,7 @@ def refuse_to_this_thread(calls, error):
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers of the system calls are x86-64's")
 @pytest.mark.parametrize("error", [errno.EPERM, errno.ENOSYS, errno.EOPNOTSUPP, errno.EINVAL])
-@pytest.mark.parametrize("calls", [[PREADV2], [IO_SETUP], [IO_SUBMIT], [IO_GETEVENTS], [PREADV2, IO_SETUP]])
+@pytest.mark.parametrize("calls", [[PREADV2], [IO_SETUP], [IO_SUBMIT], [IO_GETEVENTS], [PREADV2, IO_SETUP], [OPENAT2]])
 def test_all_is_read_where_system_calls_are_refused(files, calls, error):
     with ThreadPoolExecutor(1) as thread:
         thread.submit(refuse_to_this_thread, calls, error).result()

@@ -7,7 +7,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum { NO_WAIT = 8 }; /* RWF_NOWAIT */
+enum { NO_WAIT = 8, OPENAT2 = 437, ONLY_CACHED = 32 }; /* RWF_NOWAIT, SYS_openat2 and RESOLVE_CACHED */
 /* Linux's iocb and io_event, for a read. */
 typedef struct { uint64_t number, flags; uint32_t operation, file; uint64_t to, bytes, offset, spare[2]; } Submission;
 typedef struct { uint64_t number, submission; int64_t got, spare; } Completion;
@@ -19,6 +19,11 @@ INLINE int64_t outcome(long got) { return got < 0 ? -errno : got; }
 static int64_t read_cached(Spans spans, size_t i, char *to) {
     struct iovec vector = {to, spans.sizes[i]};
     return outcome(syscall(SYS_preadv2, spans.files[i], &vector, 1l, spans.offsets[i], 0l, (long)NO_WAIT));
+}
+
+/* A descriptor, or -1 if finding the file would wait for the disk, or Linux cannot tell. */
+int open_cached(const char *path) {
+    return syscall(OPENAT2, (long)AT_FDCWD, path, (uint64_t[]){O_RDONLY | O_CLOEXEC, 0, ONLY_CACHED}, 24l);
 }
 
 /* Takes what the page cache has. A group ends at its first miss, since each miss has the kernel start a read. */

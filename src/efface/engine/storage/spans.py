@@ -4,6 +4,7 @@ Where the system refuses a faster way, as a container may, a slower one takes it
 """
 
 import errno
+import fcntl
 import mmap
 import os
 import resource
@@ -11,6 +12,7 @@ import threading
 from array import array
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from typing import Protocol
 
@@ -21,7 +23,8 @@ from efface.base.disk import Disk
 from efface.engine.index.kernel import NUMBERS, Pointer, ffi, i64, lib
 
 _ROOM_BYTES = 4 << 20
-_MOST_OPEN_FILES = 8192  # for each way of reading
+_MOST_OPEN_FILES, _CLOSED_AT_ONCE = 1 << 17, 256
+_OTHER_FILES = 6144  # a serving process's clients and peers.
 _SECTORS = 512, 4096  # to which a disk may want direct reads aligned
 
 
@@ -110,7 +113,10 @@ class FileSpans:
     """In native loops, with descriptors of its own, for which Linux reads nothing ahead."""
 
     def __init__(self, root: Path) -> None:
-        self._root, self._most_open = root, min(_MOST_OPEN_FILES, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 8)
+        limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._root, self._most_open = root, min(_MOST_OPEN_FILES, max(limit // 4, limit - limit // 16 - _OTHER_FILES))
+        with suppress(OSError):  # each later growth of the table of descriptors would stop the loop for many ms
+            os.close(fcntl.fcntl(2, fcntl.F_DUPFD_CLOEXEC, self._most_open))
         self._files: dict[str, _File] = {}
         self._direct_files: dict[str, _File] = {}
         self._lock = threading.Lock()
@@ -118,8 +124,9 @@ class FileSpans:
         self._sectors = list(_SECTORS)  # those that the disk has not refused
 
     def cached(self, spans: Spans) -> list[bytes]:
-        file_of = self._files.get  # opening one may wait for the disk
-        return self._call(lib.take_cached, spans, [file_of(path, -1) for path in spans.paths], self._room(spans))[0]
+        file_of = self._files.get
+        files = [file_of(path) or self._open_cached(path) for path in spans.paths]
+        return self._call(lib.take_cached, spans, files, self._room(spans))[0]
 
     def read(self, spans: Spans, misses: list[int]) -> list[bytes]:
         counted = ffi.new(NUMBERS, misses)
@@ -169,6 +176,21 @@ class FileSpans:
     def _opened(self, paths: list[str], files: dict[str, _File], flags: int) -> list[int]:
         return [files.get(path) or self._open(path, files, flags) for path in paths]
 
+    def _make_room(self) -> None:
+        """Not on the loop, since the last close of a deleted file may wait for the disk."""
+        if self._is_full():
+            with self._lock:
+                files = max(self._files, self._direct_files, key=len)
+                closed = [files.pop(path) for path in [*islice(files, min(_CLOSED_AT_ONCE, len(files) // 8 + 1))]]
+            closed.clear()
+
+    def _is_full(self) -> bool:
+        return len(self._files) + len(self._direct_files) >= self._most_open
+
+    def _open_cached(self, path: str) -> int:
+        file = -1 if self._is_full() else lib.open_cached(os.fsencode(f"{self._root}/{path}"))
+        return file if file < 0 else self._keep(_File(file), path, self._files)
+
     def _open(self, path: str, files: dict[str, _File], flags: int) -> int:
         try:
             file = _File(os.open(f"{self._root}/{path}", os.O_RDONLY | flags))
@@ -176,12 +198,14 @@ class FileSpans:
             if flags and error.errno == errno.EINVAL:  # this file system has no direct reads
                 self._sectors = []
             return -1
+        self._make_room()
+        return self._keep(file, path, files)
+
+    def _keep(self, file: _File, path: str, files: dict[str, _File]) -> int:
         with suppress(OSError):
             os.posix_fadvise(file, 0, 0, os.POSIX_FADV_RANDOM)
         with self._lock:
             files[path] = file
-            if len(files) > self._most_open:
-                del files[next(iter(files))]
         return file
 
     def _room(self, spans: Spans) -> _Room:
