@@ -95,6 +95,7 @@ async def test_the_reference_workload_pays_nothing_for_that(node, rng, dim, most
     await shapes.load(node, data := shapes.Data(vectors, np.zeros(len(vectors), int), queries, CHUNKS_PER_RECORD))
     assert np.mean([shapes.recall(node, data, query) for query in queries]) >= 0.96
     assert node.reader.work.scanned / len(queries) < most_rows
+    assert node.reader.work.refined < node.reader.work.scanned / 5  # most rows cost only their signs
 
 
 @pytest.mark.parametrize("dim", [3, 64])

@@ -1,6 +1,5 @@
 import asyncio
 import os
-import struct
 
 import numpy as np
 import pytest
@@ -156,26 +155,31 @@ async def test_inspection_finds_a_centroid_that_is_not_the_mean_of_its_rows(node
     assert (await node.index.inspect(anything, audit=audit)).clean
     (part,) = node.index._parts
     second_line = part.lists.centroids.at + 64
-    os.pwrite(node.fd, struct.pack("4B", 1, 127, 1, 127), second_line)
+    os.pwrite(node.fd, bytes([os.pread(node.fd, 1, second_line)[0] ^ 1]), second_line)
     assert (await node.index.inspect(anything, audit=audit)).orphans == 1
 
 
 @pytest.mark.parametrize("left", ["hit", "code", "loose code"])
-async def test_inspection_finds_bytes_that_no_row_points_to(node, rng, left):
-    await node.load(numbered(clustered(rng, 30 if left == "loose code" else 3000, 64)))
+@pytest.mark.parametrize("dim", [64, 224])
+async def test_inspection_finds_bytes_that_no_row_points_to(node, rng, left, dim):
+    await node.load(numbered(clustered(rng, 30 if left == "loose code" else 3000, dim)))
     assert (await node.index.inspect(anything, audit=False)).clean
     (part,) = node.index._parts
     if left == "hit":
-        place = int(part.rows.table["place"][5]) >> lib.HIT_BITS
+        place, size = int(part.rows.table["place"][5]) >> lib.HIT_BITS, 4
     else:
         lanes = part.lists.layout.lanes if part.lists else np.array(part.loose[0].lanes)
         rows, numbers, _ = rows_in(node.heap.arena, lanes)
-        place = int(rows[numbers == 5][0]) + 64
-    before = os.pread(node.fd, 4, place)
+        place, size = int(rows[numbers == 5][0]) // 64 * 64 + 64, 64 * (part.code.lines - 1)
+    before = os.pread(node.fd, size, place)
     node.hide(5)
     await node.index.purge()
-    os.pwrite(node.fd, before, place)
-    assert (await node.index.inspect(anything, audit=False)).orphans == 1
+    wiped = [at for at, byte in enumerate(os.pread(node.fd, size, place)) if byte != before[at]]
+    assert len(wiped) > size / 20
+    for at in wiped:
+        os.pwrite(node.fd, before[at : at + 1], place + at)
+        assert (await node.index.inspect(anything, audit=at != wiped[0])).orphans == 1
+        os.pwrite(node.fd, b"\0", place + at)
 
 
 async def test_what_a_large_erasure_leaves_is_moved_together(node, rng):

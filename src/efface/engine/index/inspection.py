@@ -10,13 +10,14 @@ from efface.base.digests import DIGEST_BYTES
 from efface.engine.index.arena import LINE, ROOT, Arena
 from efface.engine.index.heap import STEP_BYTES
 from efface.engine.index.kernel import Pointer, ffi, lib, u8, u32, u64
-from efface.engine.index.lanes import LANES, masks_of
+from efface.engine.index.lanes import COLUMN_OF, LANES, Code, columns_of, masks_of
 from efface.engine.index.lists import Layout, Lists
 from efface.engine.index.part import KNOWN_POINTER, Part
 from efface.engine.index.runs import Scratch, described
 
 _ROWS_A_STEP = 1 << 16
-_MIXERS = np.frombuffer(hashlib.shake_128(b"efface inspection").digest(4 * (1 + lib.MAX_DIM // 8)), np.uint32) | 1
+_ONLY_TAGS = Code(0, 0)
+_MIXERS = np.frombuffer(hashlib.shake_128(b"efface inspection").digest(lib.MAX_DIM), np.uint32) | 1
 
 
 class Findings(Struct):
@@ -71,11 +72,11 @@ class Inspection:
     def _checks(self, not_live: Callable[[bytes], Iterable[bytes]]) -> Iterator[int]:
         """Yields about how many rows each has read."""
         arena, part, findings = self._arena, self._part, self._findings
-        base, lines, rows = arena.base, part.code.lines, part.rows
+        base, rows = arena.base, part.rows
         for some in list(part.loose):
             lanes, known = some.lanes[: some.blocks], self._known()
             sums = u32(bytearray(4 * len(lanes)))
-            findings.orphans += lib.check_lanes(base, u64(lanes), len(lanes), lines, known, u8(self._seen), sums)
+            findings.orphans += lib.check_lanes(base, u64(lanes), len(lanes), *part.code, known, u8(self._seen), sums)
             yield some.count
         if part.lists:
             yield from self._check_lists(part.lists)
@@ -114,10 +115,13 @@ class Inspection:
         for start in range(0, len(sums), _ROWS_A_STEP // LANES):
             lanes, known = layout.lanes[start : start + _ROWS_A_STEP // LANES], self._known()
             marks = known, u8(self._seen), u32(sums[start:])
-            self._findings.orphans += lib.check_lanes(base, u64(lanes), len(lanes), 1, *marks)
+            self._findings.orphans += lib.check_lanes(base, u64(lanes), len(lanes), *_ONLY_TAGS, *marks)
             yield len(lanes) * LANES
         stored = arena.array(centroids.at, centroids.size // 4, np.uint32).reshape(-1, centroids.lines, LANES)
-        of_centroids = np.einsum("bnl,n->bl", stored, _MIXERS[: centroids.lines]).ravel()
+        columns = columns_of(stored)
+        of_centroids = (
+            stored[:, 0] + np.einsum("bnl,n->bl", columns, _MIXERS[: columns.shape[1]])[:, COLUMN_OF]
+        ).ravel()
         running = np.zeros(len(layout.lanes) + 1, np.int64)
         np.cumsum(sums, out=running[1:])
         prints = np.diff(running[layout.starts]) + (lists.arrivals << 40)
@@ -134,8 +138,9 @@ class Inspection:
             span = slice(layout.starts[some[0]], layout.starts[some[-1] + 1])
             lanes = layout.lanes[span][doubtful[owners[span]]]
             centroids.average(averaged, some[some < centroids.count], ffi.from_buffer(fresh))
-            self._findings.orphans += lib.check_lanes(base, u64(lanes), len(lanes), lines, ffi.NULL, ffi.NULL, ffi.NULL)
+            self._findings.orphans += lib.check_lanes(base, u64(lanes), len(lanes), *part.code, *[ffi.NULL] * 3)
             yield len(lanes) * LANES
         if not np.array_equal(fresh, stored):
-            self._findings.orphans += int(np.count_nonzero((fresh != stored).any(axis=1)))
+            is_other = (fresh != stored)[:, 0] | (columns_of(fresh) != columns).any(axis=1)[:, COLUMN_OF]
+            self._findings.orphans += int(np.count_nonzero(is_other))
         part.proven = prints if self._findings.orphans == before else None

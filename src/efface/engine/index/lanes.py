@@ -12,10 +12,11 @@ from efface.engine.index.heap import Blocks
 from efface.engine.index.kernel import Array
 
 LANES, ALL_LANES = 16, 0xFFFF
-CENTROID_BITS = 4
+COLUMN_OF = np.arange(LANES) % 8 * 2 + np.arange(LANES) // 8  # each lane, where bytes lie side by side
 
 _WIDEST_FOR_FOUR_BITS = 192  # Wider vectors average the error of two bits away.
-_CODE_ERROR = {4: 0.108, 2: 0.365}  # relative, with that of the query's eight bits
+_CODE_ERROR = {4: 0.111, 2: 0.365}  # relative, with that of the query's six bits
+_SIGNS_ERROR = 0.755  # the same, of the signs alone, by which two-bit codes are sifted
 
 
 def padded(dim: int) -> int:
@@ -41,6 +42,10 @@ class Code(NamedTuple):
         """Of the estimate of a cosine near 0."""
         return _CODE_ERROR[self.bits] / math.sqrt(padded(self.dim) or 1)
 
+    @property
+    def sifting_deviation(self) -> float:
+        return _SIGNS_ERROR / math.sqrt(padded(self.dim) or 1)
+
 
 def lanes_at(offset: int, count: int, lines: int, mask: int = ALL_LANES) -> Array:
     return np.arange(count, dtype=np.uint64) * (lines * LINE << 16) + (offset << 16 | mask)
@@ -48,6 +53,11 @@ def lanes_at(offset: int, count: int, lines: int, mask: int = ALL_LANES) -> Arra
 
 def masks_of(lanes: Array) -> Array:
     return lanes.view(np.uint16)[::4]
+
+
+def columns_of(blocks: Array) -> Array:
+    """Of centroids, as (block, line, lane): the bytes after their tags, as (block, byte, column)."""
+    return blocks[:, 1:].view(np.uint8).reshape(len(blocks), 4 * (blocks.shape[1] - 1), LANES)
 
 
 def rows_in(arena: Arena, lanes: Array) -> tuple[Array, Array, Array]:

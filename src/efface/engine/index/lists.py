@@ -15,7 +15,7 @@ from efface.engine.heads import spans
 from efface.engine.index.arena import LINE
 from efface.engine.index.heap import STEP_BYTES, Blocks
 from efface.engine.index.kernel import Array, Pointer, ffi, i32, lib, u8, u32, u64
-from efface.engine.index.lanes import CENTROID_BITS, LANES, Code, lanes_at, masks_of
+from efface.engine.index.lanes import LANES, Code, lanes_at, masks_of
 
 MOST_FLAT_LISTS = 1024  # More are gathered in groups, whose own centroid is the mean of their members'.
 LISTS_FORMAT = struct.Struct("3Q4I")  # Lists in native/api.h
@@ -48,7 +48,7 @@ class Centroids:
     def __init__(self, blocks: Blocks, code: Code, count: int) -> None:
         self._arena, self.code, self.count = blocks.arena, code, count
         self.groups = count // lib.GROUP_LISTS if count > MOST_FLAT_LISTS else 0
-        self.lines = Code(code.dim, CENTROID_BITS).lines
+        self.lines = Code(code.dim, code.bits).lines
         self.size = (count + self.groups) // LANES * self.lines * LINE
         self.at = blocks.take(self.size)
 
@@ -65,12 +65,12 @@ class Centroids:
         base, (dim, bits, _) = self._arena.base, self.code
         lists = np.arange(self.count, dtype=np.uint32) if lists is None else lists
         into = base + self.at if into is None else into
-        lib.average(base, u64(layout.lanes), u32(layout.starts), u32(lists), len(lists), dim, bits, into)
+        lib.average(base, u64(layout.lanes), u32(layout.starts), u32(lists), len(lists), dim, bits, False, into)
         if self.groups:
             groups, each = np.unique(lists // lib.GROUP_LISTS), lib.GROUP_LISTS // LANES
             starts = np.arange(self.groups + 1, dtype=np.uint32) * each
             into += self.count // LANES * self.lines * LINE
-            lib.average(base, u64(self.lanes), u32(starts), u32(groups), len(groups), dim, CENTROID_BITS, into)
+            lib.average(base, u64(self.lanes), u32(starts), u32(groups), len(groups), dim, bits, True, into)
 
     def assign(self, rows: Array, work: Pointer, least_fit: float = -2) -> Array:
         """A row that fits no centroid as well as `least_fit` is a stray."""
@@ -130,9 +130,8 @@ class Lists:
             starts[1:] += np.cumsum(short, dtype=np.uint32)
         else:
             lanes = lanes.copy()
-        lib.place_rows(
-            self._blocks.arena.base, u64(rows), u32(homes), len(rows), lines, u64(lanes), u32(starts[1:].copy())
-        )
+        coded, cursors = (u64(rows), u32(homes), len(rows), *self.centroids.code), u32(starts[1:].copy())
+        lib.place_rows(self._blocks.arena.base, *coded, u64(lanes), cursors)
         self.layout = Layout(starts, lanes)
 
     def _take(self, count: int, lines: int) -> Array:
@@ -170,8 +169,8 @@ class Lists:
         """
         starts, lanes = self.layout  # which may change here: no thread runs beside a purge, and readers have a copy
         some, starts = slice(starts[first], starts[end]), starts[first : end + 1]
-        by_block, lines = np.empty(some.stop - some.start, np.uint8), self.centroids.code.lines
-        count: int = lib.zero_dead(self._blocks.arena.base, u64(lanes[some]), len(by_block), lines, live, u8(by_block))
+        by_block, code = np.empty(some.stop - some.start, np.uint8), self.centroids.code
+        count: int = lib.zero_dead(self._blocks.arena.base, u64(lanes[some]), len(by_block), *code, live, u8(by_block))
         if not count:
             return 0
         owners = Layout(starts, lanes).owners()

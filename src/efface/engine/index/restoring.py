@@ -12,7 +12,7 @@ import numpy as np
 
 from efface.engine.index.arena import LINE
 from efface.engine.index.calibration import Rule
-from efface.engine.index.heap import STEP_BYTES, Blocks
+from efface.engine.index.heap import Blocks
 from efface.engine.index.kernel import Array, Pointer, lib, u16, u32
 from efface.engine.index.lanes import LANES, Code, lanes_at, masks_of
 from efface.engine.index.lists import Centroids, Layout, Lists
@@ -99,11 +99,8 @@ class Restoring:
             self._blocks.free(self._at)
             return None
         code = self.code
-        count, step = int(self._starts[-1]), max(1, STEP_BYTES // 8 // (code.lines * LINE))
-        words = self._blocks.arena.array(self._at, count * code.lines * LANES, np.uint32).reshape(count, -1)
-        for first in range(0, count, step):
-            some = words[first : first + step]
-            some[:] = some.reshape(-1, LANES, code.lines).transpose(0, 2, 1).reshape(some.shape)
+        count = int(self._starts[-1])
+        lib.arrange_blocks(self._blocks.arena.base + self._at, count, code.dim, code.bits)
         lists, blocks = Lists(self._blocks, Centroids(self._blocks, code, self._count)), np.diff(self._starts)
         lanes, left = lanes_at(self._at, count, code.lines), (self._sizes + LANES * self._starts[:-1]).repeat(blocks)
         masks_of(lanes)[:] = (1 << (left - LANES * np.arange(count)).clip(0, LANES)) - 1

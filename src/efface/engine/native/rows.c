@@ -11,10 +11,9 @@ int swap_word(uint64_t *word, uint64_t expected, uint64_t value) {
 /* The codes lie end to end, and name no row. */
 void encode_rows(const char *vectors, uint32_t count, uint32_t dim, uint32_t bits, const float *signs, uint32_t *codes) {
     float turned[MAX_DIM] __attribute__((aligned(LINE)));
-    uint32_t block[LANES * (1 + MAX_DIM / 8)];
     FOR(i, count) {
-        rotate(vectors + 4 * (size_t)dim * i, dim, signs, turned), encode(turned, dim, bits, 0, block);
-        FOR(line, block_lines(dim, bits)) *codes++ = block[LANES * line];
+        rotate(vectors + 4 * (size_t)dim * i, dim, signs, turned);
+        encode(turned, dim, bits, codes + i * block_lines(dim, bits));
     }
 }
 
@@ -22,7 +21,7 @@ void encode_rows(const char *vectors, uint32_t count, uint32_t dim, uint32_t bit
 void write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items, const char *keys,
                 const uint32_t *chunk_counts, const uint64_t *locators, const uint64_t *origins,
                 const char *has_vector, const uint32_t *codes,
-                uint32_t lines, const Lanes *blocks, uint32_t lane, uint32_t *firsts) {
+                uint32_t dim, uint32_t bits, const Lanes *blocks, uint32_t lane, uint32_t *firsts) {
     FOR(item, items)
         FOR(chunk, chunk_counts[item]) {
             Row row = {{eight(keys + 16 * item), eight(keys + 16 * item + 8)},
@@ -32,9 +31,8 @@ void write_rows(char *arena, Row *rows, const uint32_t *numbers, uint32_t items,
             if (chunk + 1 == chunk_counts[item]) row.next = LAST_ROW + locators[-1] - origins[item];
             if (!chunk) firsts[item] = *numbers;
             if (*has_vector++ && blocks) {
-                uint32_t *to = (uint32_t *)(arena + (blocks[lane / LANES] >> 16)) + lane % LANES;
-                for (uint32_t line = 1; line < lines; line++) to[LANES * line] = codes[line];
-                *to = *numbers << 8 | *codes % 256, codes += lines, lane++;
+                put_code(arena + (blocks[lane / LANES] >> 16), lane % LANES, codes, *numbers, dim, bits, ABREAST(bits));
+                codes += block_lines(dim, bits), lane++;
             }
             rows[*numbers++] = row;
         }
