@@ -25,6 +25,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Making the door and the gate hard to go round](boundaries.md)
 - [Verifying one erasure without rereading the tenant](verification.md)
 - [Certificates and their log](certificates.md)
+- [A key's lease of two minutes](key-lease.md)
 - [Purging in batches](purge-batching.md)
 - [A cheaper purge](cheap-purges.md)
 - [Rebuilding first, and overwriting in turns](purging-in-turns.md)

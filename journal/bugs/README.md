@@ -33,7 +33,6 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 ## Still open
 
 - [A cluster of two stops when its first node's disk is swapped](open/first_of_two_never_returns.md)
-- [A removed node was shut out before it could end its lease](open/shut_out_before_lapsed.md)
 - [A copy that did not end, and calls that were held with no fault](open/stalls_seen_once.md)
 - [A starved node delays its shards' writes](open/starved_node_delays_writes.md)
 
@@ -432,6 +431,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A recovery by URL answered any node's challenge](recovery_by_url_checks_no_node.md)
 - [Any writer of an outside etcd could append an admin token](removed_node_appends_to_outside_etcd.md)
 - [A removed node kept the connections to etcd that it had open](removed_node_keeps_etcd_connection.md)
+- [A removed node was shut out before it could end its lease](shut_out_before_lapsed.md)
 - [Erasures completed while a removed node had its key and index in memory](removed_node_keeps_key.md)
 - [A restored cluster.pub rejected earlier certificates](restore_breaks_cluster_pub.md)
 - [After a restore on one node, the auditors' cluster.pub refused its certificates](restore_on_fewer_nodes.md)

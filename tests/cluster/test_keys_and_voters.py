@@ -74,7 +74,7 @@ def test_the_operator_is_told_how_long_erasures_wait_for_a_removed_node(tmp_path
                 if url != cluster.urls[int(name[1:]) - 1]:
                     with Client(cluster.client_toml, urls=[url]) as other:
                         wait_for(lambda other=other: is_away(other, name), "it to be missed")
-            assert "has been away for 60 minutes" in command(cluster, "remove", name, "--yes")
+            assert "has been away for 2 minutes" in command(cluster, "remove", name, "--yes")
             [erasure] = client.erase("a", "u1").ids
             wait_for(lambda: name not in [node.name for node in client.cluster().nodes], "the removal to end")
             wait_for(lambda: len(client.erasure(erasure).waiting_on) <= 1, "the others to sign")

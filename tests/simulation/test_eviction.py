@@ -7,11 +7,14 @@ from unittest import mock
 
 import pytest
 
+from efface.base.config.settings import parse_member
 from efface.base.errors import Unavailable
 from efface.base.net import wire
 from efface.base.net.rpc import Address
+from efface.cluster.control.absences import KEY_LEASE_S, Absences
 from efface.cluster.control.commands import Lapsed
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.model import Node
 from efface.cluster.keys.vault import Vault
 from efface.erasure.custodian import LEAST_OVERDUE_S, NodeCustodian
 from efface.placement.checkup import Checkups
@@ -216,17 +219,59 @@ async def test_no_erasure_completes_while_a_removed_node_behind_a_firewall_has_i
     assert status.state != "complete" or store.dead
 
 
-@simulated(nodes=4, evict_after_s=150.0)
+@simulated(nodes=4)
 async def test_erasures_say_how_long_they_wait_for_a_stopped_node_that_is_removed(shop):
     await shop.store(*ADAS)
     shop.world.machines[node := shop.shards[0].members[-1]].kill()
     await shop.ask("remove_node", id=node)
     erasure = await shop.erase("ada")
-    for wait_s, left in (60, "about 2 min more"), (70, "about 1 min more"):
+    for wait_s, left in (30, "about 2 min more"), (70, "about 1 min more"):
         [waiting] = (await shop.status_after(wait_s, erasure)).waiting_on
         assert waiting.name == node and left in waiting.reason
     assert (await shop.status_after(30, erasure)).state == "complete"
     assert (node, "revoked") in await shop.outcomes(erasure)
+
+
+@pytest.mark.parametrize("fault", ["dead", "cut off", "behind a firewall", "dead, with no key"])
+@pytest.mark.parametrize("away_s", [0, KEY_LEASE_S + 10])
+def test_a_replaced_node_holds_up_erasures_only_until_it_has_dropped_its_key(fault, away_s):
+    @simulated(nodes=4, encrypt=fault != "dead, with no key")
+    async def script(shop):
+        await shop.store(*ADAS)
+        node, world = shop.shards[0].members[-1], shop.world
+        store, shop = store_of(shop, node), shop.through(shop.shards[0].primary)
+        if fault == "behind a firewall":
+            reject_connections(world.wires, node)
+        elif fault == "cut off":
+            cut_off(shop, node)
+        else:
+            shop.lose(node)
+        await asyncio.sleep(away_s)
+        (await shop.admit(replaces=node)).start()
+        status = await shop.status_after(max(KEY_LEASE_S - away_s, 0) + 30, erasure := await shop.erase("ada"))
+        assert status.state == "complete" and store.dead, status.waiting_on
+        assert (node, "revoked" if world.shape.encrypt else "abandoned") in await shop.outcomes(erasure)
+
+    script()
+
+
+@simulated()
+async def test_a_cluster_whose_network_was_down_for_longer_than_the_keys_lease_serves_again(shop):
+    await shop.store(*ADAS)
+    stores = [store_of(shop, node) for node in shop.world.machines]
+    for node in shop.world.machines:
+        cut_off(shop, node)
+    await asyncio.sleep(2 * KEY_LEASE_S)
+    assert all(store.dead for store in stores)
+    shop.world.wires.cuts.clear()
+    await shop.settle()
+    assert len(await shop.found("text")) == len(ADAS)
+    assert {node.incarnation for node in shop.world.etcd.state.nodes.values()} == {1}
+
+
+def test_a_node_that_last_ran_an_earlier_release_may_keep_its_key_for_evict_after_s():
+    member = parse_member("n1", "127.0.0.1:7700")
+    assert [Absences().lease_s(Node(member, speaks=speaks), 3600.0) for speaks in (5, 6)] == [3600.0, KEY_LEASE_S]
 
 
 def sick(node: str):

@@ -24,7 +24,6 @@ from efface.node import enrolment
 from efface.placement import balance, load, plan
 from efface.server import draft_notes
 from efface.shard.spread import moving
-from tests.known_bugs.marks import known_bug
 from tests.simulation import inspection
 from tests.simulation.clients import Clients
 from tests.simulation.faults import Faults
@@ -194,7 +193,7 @@ def test_tenants_spread_with_every_promise_kept(seed):
     assert outcome.counts["moved"]
 
 
-@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=known_bug("shut_out_before_lapsed", strict=False)), 37])
+@pytest.mark.parametrize("seed", [0, 1, 2, 37])
 def test_nodes_come_and_go_with_every_promise_kept(seed):
     assert changing(seed).failure is None
 

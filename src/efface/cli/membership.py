@@ -25,6 +25,7 @@ from efface.cli.recover import recover
 from efface.cli.uploading import RESEND_REDACTIONS
 from efface.client import Client, PartlyRefused
 from efface.client.access import read_config
+from efface.cluster.control.absences import KEY_LEASE_S
 from efface.cluster.etcd import history
 from efface.placement.plan import COMPARING
 
@@ -218,10 +219,10 @@ def _client(folder: Path) -> Iterator[Client]:
 
 def _tell_of_wait(client: Client, name: str) -> None:
     if any(node.name == name and node.state == "away" for node in client.cluster().nodes):
-        minutes = math.ceil(float(client.settings()["evict_after_s"]) / 60)
+        minutes = math.ceil(min(float(client.settings()["evict_after_s"]), KEY_LEASE_S) / 60)
         say(
             f"{name} is away, and may still be running. Erasures of its shards hide at once, but complete only when it "
-            f"has been away for {counted(minutes, 'minute')} (evict_after_s). Removing it does not shorten that wait."
+            f"has been away for {counted(minutes, 'minute')}, by when it has dropped its key."
         )
 
 

@@ -294,9 +294,8 @@ class StatusQueries:
         return s.Waiting(name, "node", f"{reason} (shards {', '.join(map(str, shards))})")
 
     def _lease_left(self, name: str) -> str:
-        """Until the node has been away for `evict_after_s`."""
-        absences = self._state.absences
-        left_s = absences.limit_s(name, self._env.settings.evict_after_s) - absences.mark(name).away_s
+        absences, node = self._state.absences, self._state.nodes[name]
+        left_s = absences.awaited_s(node, self._env.settings.evict_after_s) - absences.mark(name).away_s
         return f"at most about {max(math.ceil(left_s / 60), 1)} min"
 
     async def _certificate(self, call: calls.GetCertificate) -> dict[str, Any]:

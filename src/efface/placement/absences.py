@@ -27,14 +27,17 @@ class AbsenceNotes:
         marks = [(node, absences.mark(node).position) for node in silent]
         self._unlogged_s = {mark: self._unlogged_s.get(mark, -HEARTBEAT_S) + HEARTBEAT_S for mark in marks}
         for (node, follows), unlogged_s in self._unlogged_s.items():
-            if unlogged_s >= self._gap_s(node) and absences.mark(node).away_s < self._health.limit_s(node):
+            if unlogged_s >= self._gap_s(node) and absences.mark(node).away_s < self._limit_s(node):
                 notes.append(c.Away(node, follows, unlogged_s if follows else 0))
         notes += [*filter(self._is_news, [*self._sicknesses(), *self._owing()]), *self._recoveries()]
         if notes and self._health.leads and self._follower.booted:
             await self._follower.propose(*notes)
 
     def _gap_s(self, node: str) -> float:
-        return max(self._health.limit_s(node) / NOTES, LEAST_GAP_S)
+        return max(self._limit_s(node) / NOTES, LEAST_GAP_S)
+
+    def _limit_s(self, node: str) -> float:
+        return self._state.absences.awaited_s(self._state.nodes[node], self._follower.env.settings.evict_after_s)
 
     def _is_news(self, wait: c.Waited) -> bool:
         logged_s = self._state.absences.waited_s(wait.node, wait.what, wait.case)

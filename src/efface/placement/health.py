@@ -170,11 +170,21 @@ class Health:
         return self._state.absences.limit_s(node, self._env.settings.evict_after_s)
 
     def is_long_gone(self, node: str) -> bool:
+        return self._is_away_for(node, self.limit_s(node))
+
+    def has_dropped_key(self, node: str) -> bool:
+        """A sick one may have renewed its lease, and so has until it is long gone to say so itself."""
+        if node not in self._state.nodes or self.is_sick(node):
+            return self.is_long_gone(node)
+        lease_s = self._state.absences.lease_s(self._state.nodes[node], self._env.settings.evict_after_s)
+        return self._is_away_for(node, lease_s)
+
+    def _is_away_for(self, node: str, limit_s: float) -> bool:
         # If all were cut off, it may only be the last to come back, and its last beat may have yet to time out.
         if self.in_touch and self._regained_s < AWAY_S + 2 * HEARTBEAT_S:
             return False
         logged_s = self._state.absences.mark(node).away_s
-        return node in self.away_s and max(self.away_s[node], logged_s) >= self.limit_s(node)
+        return node in self.away_s and max(self.away_s[node], logged_s) >= limit_s
 
     def is_lost(self, node: str) -> bool:
         """Nobody waits for the return of a node that is being removed."""

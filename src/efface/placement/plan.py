@@ -73,13 +73,13 @@ def revocations(
     away: Collection[str],
     lost: Collection[str],
     encrypt: bool,
-    long_gone: Collection[str] = (),
+    lapsed: Collection[str] = (),
     restarting: Collection[str] = (),
 ) -> list[c.Revoke]:
     """An absent node's disk counts towards the copies of earlier writes, so its key stays until they are made again.
 
     Without encryption a revocation would prove nothing, so a node that holds anything is then abandoned: only once the
-    operator has removed it, and it is `long_gone`. A node that may only be `restarting` is worth a third copy too.
+    operator has removed it, and its lease has `lapsed`. A node that may only be `restarting` is worth a third copy too.
     """
     for name, node in state.nodes.items():
         if not (name in lost or node.leaving) or not state.can_revoke(name) or (node.leaving and name in state.control):
@@ -88,10 +88,10 @@ def revocations(
         copies = min((sum(n != name and n not in away for n in shard.trusted) for shard in held), default=REPLICAS)
         keeps = any(name in dealing.keepers for dealing in state.kept_dealings())
         drained = node.leaving and not held and (not keeps or name in away)
-        is_gone = (name in lost or name in away) if encrypt else (node.leaving and name in long_gone)
+        is_gone = (name in lost or name in away) if encrypt else (node.leaving and name in lapsed)
         enough = max(state.min_disks, min(REPLICAS, len(staying(state, lost))) if name in restarting else 0)
         if drained or (node.started and is_gone and copies >= enough):
-            is_early = bool(held) and encrypt and node.leaving and name not in long_gone
+            is_early = bool(held) and encrypt and node.leaving and name not in lapsed
             return [c.Revoke(name, node.incarnation, bool(held) and not encrypt, is_early)]
     return []
 

@@ -10,8 +10,11 @@ from msgspec import Struct
 
 from efface.base.config.shared import Value, bounded
 from efface.cluster.control import commands as c
+from efface.cluster.control.model import Node
 
 SETTING = "evict_after_s"
+KEY_LEASE_S = 120.0  # of silence, by which a node has dropped its key from memory, whatever that setting is
+KEY_LEASE_SINCE = 6  # the version. A node of an earlier one goes by the setting alone
 
 
 class Mark(Struct, array_like=True, frozen=True):
@@ -30,6 +33,15 @@ class Absences(Struct):
 
     def limit_s(self, node: str, evict_after_s: float) -> float:
         return max(evict_after_s, self.unlowered_s.get(node, 0))
+
+    def lease_s(self, node: Node, evict_after_s: float) -> float:
+        """For how long it may keep its key while it is silent."""
+        limit_s = self.limit_s(node.member.name, evict_after_s)
+        return min(limit_s, KEY_LEASE_S) if node.speaks >= KEY_LEASE_SINCE else limit_s
+
+    def awaited_s(self, node: Node, evict_after_s: float) -> float:
+        """For how long erasures wait for it. Nobody waits for the return of one that is being removed."""
+        return self.lease_s(node, evict_after_s) if node.leaving else self.limit_s(node.member.name, evict_after_s)
 
     def awaits(self, node: str, seen: int) -> bool:
         """Whether `Present` would change anything."""

@@ -70,7 +70,7 @@ class DataKeyHolder:
         raise Reboot("this node has been revoked")
 
     async def _end_lease(self) -> None:
-        """No process of this boot has had the key. Unless the log has that, erasures may wait for `evict_after_s`."""
+        """No process of this boot has had the key. Unless the log has that, erasures wait for the end of its lease."""
         while self._node.has_lease:
             if not await attempt(self._follower.propose(c.Lapsed(self._env.node))):
                 await asyncio.sleep(RETRY_S)

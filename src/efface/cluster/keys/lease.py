@@ -1,8 +1,8 @@
 """A process holds a data key, or what it opens, only while it would learn of the node's revocation.
 
-A node is revoked once it has been away for `evict_after_s`, and a certificate then says that its copies cannot be read.
-So a node that is out of touch for nearly that long ends its processes, and its key and index go with their memory. They
-start again without either, and get the key back from the keepers unless it has been destroyed.
+A certificate says that a revoked node's copies cannot be read once it has been silent for two minutes, or for
+`evict_after_s` if that is less. So a node that is out of touch for nearly that long ends its processes, and its key and
+index go with their memory. They start again without either, and get the key back unless it has been destroyed.
 
 A node that is out of touch goes by the value that it heard last, so a lower one holds for it only once it has said so.
 """
@@ -17,11 +17,12 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist, now_s
 from efface.cluster.control import commands as c
+from efface.cluster.control.absences import KEY_LEASE_S
 from efface.cluster.control.calls import Follow
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import majority
 
-SHARE_OF_EVICTION = 0.9
+SHARE_OF_LEASE = 0.9
 RENEWALS = 20  # in one lease, at least
 LONGEST_PAUSE_S = 5.0
 VOTER_S = 2.0
@@ -52,7 +53,7 @@ async def hold(follower: StateFollower, is_heard: Callable[[], bool] | None = No
         return absences.lowered_at > seen
 
     while not node.revoked_at and node.incarnation == incarnation:
-        lease_s, seen = SHARE_OF_EVICTION * env.settings.evict_after_s, follower.state.position
+        lease_s, seen = SHARE_OF_LEASE * min(env.settings.evict_after_s, KEY_LEASE_S), follower.state.position
         pause_s = min(lease_s / RENEWALS, LONGEST_PAUSE_S)
         await attempt(follower.changed.until(partial(is_lowered, seen), pause_s, "it is time to renew"))
         if env.settings.encrypt:  # or else no node that holds anything is ever revoked

@@ -1,6 +1,6 @@
 # A removed node was shut out before it could end its lease
 
-Found by seed 2 of `test_nodes_come_and_go_with_every_promise_kept`, once other fixes had shifted its timing. It is open.
+Found by seed 2 of `test_nodes_come_and_go_with_every_promise_kept`, once other fixes had shifted its timing.
 
 **How it showed.** A node stalled during its removal. It stayed a holder of its shards for longer than the test waits.
 
@@ -10,6 +10,8 @@ shows that its key is gone, which is an hour by default.
 **Fix.** One attempt failed. `experiments/longer_grace.patch` gives the node 60 s while its log process answers a probe, but in this seed that
 is the process which stalls. Untried: take an answer from any of its processes, or let a withdrawn node say only that its key is gone.
 
-**Test.** That seed, expected to fail. To wait out the hour takes more steps than the simulation allows.
+It is now bounded by [a lease of two minutes](../key-lease.md).
+
+**Test.** That seed.
 
 **Cost.** None.
