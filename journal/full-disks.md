@@ -55,3 +55,29 @@ move, and on ext4 the fence's new folder needs a block. So on a full disk a clai
 
 What is left: a bucket that refuses every write cannot be cleared after a failed move until its quota is raised or the move is
 repeated with `--abandon`, since the note that guards against late deletions must be written first. The cost is one `statvfs` for each file.
+
+## Catching up
+A probe tells a node how much its shard has grown, but [edits take room and add no size](bugs/catch_up_inside_reserve.md). No options were timed.
+
+| Option | Verdict |
+| --- | --- |
+| The probe carries the bytes that were missed | Only the comparison knows them, and that needs the node to be a member already. Other programs take room meanwhile too |
+| Compact between the batches | A compaction needs more room than the batch, and a file is worth one only when a quarter of it is dead |
+| **The node refuses a batch that does not fit** | Chosen. It needs no new call, and holds for every kind of copy |
+
+The primary then drops it as silent, which holds that shard's writes for two seconds. The node refuses probes until the batch would fit, so it does not flap.
+From there it is treated as any replica with no room. The price: on three nodes, edits that used to fit into the reserve now leave the shard with two replicas
+until there is room, or an erasure has the old copy deleted.
+
+## One full disk of five
+From five nodes up a write needs three disks, so a nearly full node whose replica fits nowhere else cannot leave.
+
+| Option | Verdict |
+| --- | --- |
+| It stays out, and a cramped spare takes the writes | [Built before](bugs/copies_fill_disks.md). Neither can sign, and erasures stuck |
+| Both sign for partial copies, after dropping what differs from the primary's | Not built. It would lift the limit, but a verifier cannot judge an artifact without its parents, so the proof would rest on the primary |
+| It deletes its copy | The older writes would be on two disks |
+| **Its shards take half of its reserve** | Chosen |
+
+That is 128 MiB to 1 GiB. It covers the minute before a node leaves, so in the usual case no write is refused at all. Where it cannot leave, it only buys
+the operator time. Two nearly full members stop the writes at once, as disks that fill together should, and a spread takes nothing of a reserve.

@@ -54,4 +54,4 @@ time, until it has room. Test: `test_a_replica_that_fits_nowhere_else_stops_no_o
 **Left.** From five nodes up, that one shard takes no writes if those moves free too little. We tried to let the node
 [stay out until an erasure is owed](../../experiments/full_node_stays_out.patch), while a cramped spare took the writes. In the simulation all
 45 writes were stored, where none is today. But the node then could not catch up, and an erasure had not completed after 300 s,
-which today it does. A stuck erasure is worse than a refused write. Missed edits that exceed all the free space were not tested.
+which today it does. A stuck erasure is worse than a refused write. That shard now [takes half of the reserve](../full-disks.md#one-full-disk-of-five) first.

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from efface.base.room import room_on
-from efface.shard.intake import RELIEF_S
+from efface.shard.intake import FEW_BYTES, RELIEF_S
 from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
@@ -90,3 +90,48 @@ async def test_a_replica_that_has_missed_only_edits_stops_no_writes(shop):
     await shop.store(*(record(f"r{number}", "edit " * 10_000) for number in range(20)))
     machine.start()
     await write_for_a_minute(other)
+
+
+@pytest.mark.parametrize("missed", ["edits", "new records, inside its reserve"])
+@pytest.mark.parametrize("nodes", [3, 5])
+def test_a_replica_that_catches_up_does_not_fill_its_disk(missed, nodes):
+    @simulated(nodes=nodes, evict_after_s=3600.0)
+    async def script(shop):
+        names = [f"r{number}" for number in range(60)]
+        await shop.store(*(record(name, "word " * 10_000 * (missed == "edits") + "first") for name in names))
+        leave_room(shop, name := shop.shards[0].members[-1], 100_000 if missed == "edits" else -50_000)
+        (machine := shop.world.machines[name]).kill()
+        need(not room_on(machine.disk).is_exhausted, "a reserve")
+        await shop.store(*(record(name, "edit " * 10_000) for name in names))
+        machine.start()
+        assert not await within(60, lambda: room_on(machine.disk).spare_bytes < -2 * FEW_BYTES, 0.05)
+        assert await shop.is_stored(record("new", "text"))
+        assert (await shop.status_after(90, await shop.erase("of r0"))).state == "complete"
+        machine.disk.remove("ballast")
+        await shop.settle()
+
+    script()
+
+
+@simulated(evict_after_s=3600.0)
+async def test_a_replica_inside_its_reserve_that_lacks_a_few_bytes_catches_up(shop):
+    await store_a_megabyte(shop)
+    leave_room(shop, "n3", -50_000)
+    (machine := shop.world.machines["n3"]).kill()
+    await shop.store(record("missed", "text"))
+    machine.start()
+    assert await within(20, lambda: "n3" in shop.shards[0].trusted)
+
+
+@simulated(evict_after_s=3600.0)
+async def test_a_replica_that_its_shard_needs_stops_short_of_exhausting_its_disk(shop):
+    await shop.store(record("first", "word"))
+    leave_room(shop, "n3", 100_000)
+    (machine := shop.world.machines["n3"]).kill()
+    for part in range(6):
+        await shop.store(*(record(f"r{part}/{number}", "text " * 10_000) for number in range(20)))
+    shop.lose("n2")
+    machine.start()
+    assert not await within(60, lambda: room_on(machine.disk).is_exhausted, 0.05)
+    machine.disk.remove("ballast")
+    assert await within(60, lambda: shop.is_stored(record("new", "text")))

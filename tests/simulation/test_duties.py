@@ -28,7 +28,7 @@ async def test_a_full_disk_that_refuses_the_probe_its_canary_ends_no_process(cli
     await asyncio.sleep(130)
     cluster = await world.ask("cluster")
     assert processes(world) == before
-    assert (cluster.problems, cluster.warnings) == (["n2, n3: its disk is nearly full, so it takes no writes"], [])
+    assert (cluster.problems, cluster.warnings) == (["n2, n3: its disk is nearly full, which stops writes"], [])
     for disk in disks:
         disk.remove("ballast")
 

@@ -7,6 +7,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
+from efface.base.room import room_on
 from efface.base.tasks import insist
 from efface.cluster.control.placement import spare_order
 from efface.cluster.etcd.process import ROOM_BYTES
@@ -182,6 +183,33 @@ async def test_a_replica_that_fits_nowhere_else_stops_no_other_shard_of_its_near
     assert await within(20, lambda: other.is_stored(record("new", "text")))
     for tenant in shop, other:
         assert (await tenant.status_after(30, await tenant.erase("ada"))).state == "complete"
+
+
+@pytest.mark.parametrize("fits_elsewhere", [False, True])
+@simulated(nodes=5)
+async def test_one_nearly_full_disk_of_five_stops_no_write(shop, fits_elsewhere):
+    await store_a_megabyte(shop)
+    for outsider in [] if fits_elsewhere else sorted(shop.world.machines.keys() - shop.shards[0].members):
+        leave_room(shop, outsider, 400_000)
+    shop.nearly_fill(shop.shards[0].members[-1])
+    for number in range(int(FULL_S + 3 * MISSED_S) // 3):
+        await asyncio.sleep(3)
+        assert await within(5, lambda number=number: shop.is_stored(record(f"new{number}", "text")))
+    if not fits_elsewhere:
+        assert (await shop.status_after(30, await shop.erase("of r0"))).state == "complete"
+
+
+@pytest.mark.parametrize("full", [1, 2])
+@simulated(nodes=5)
+async def test_writes_leave_half_of_one_members_reserve_and_all_of_two(shop, full):
+    await store_a_megabyte(shop)
+    for name in (names := shop.shards[0].members[-full:]):
+        leave_room(shop, name, -10_000)
+    await asyncio.sleep(1)
+    stored = [await shop.is_stored(record(f"new{number}", "more " * 10_000)) for number in range(70)]
+    room = room_on(shop.world.machines[names[0]].disk)
+    assert (stored[0], stored[-1]) == (full == 1, False) and room.spare_bytes > -room.reserve_bytes // 2 - 100_000
+    assert (await shop.status_after(30, await shop.erase("of r0"))).state == "complete"
 
 
 @pytest.mark.parametrize("roomy", range(2))

@@ -20,7 +20,7 @@ from efface.placement.slowness.verdict import Slowness
 CHECKUP_S = 1.0
 ANSWER_S = 30.0
 SETTLED_S = 10.0  # a process that has lived this long is in no crash loop
-DISK_FULL = Notice("disk_full", "its disk is nearly full, so it takes no writes", True)
+DISK_FULL = Notice("disk_full", "its disk is nearly full, which stops writes", True)
 MUST_STAY = Notice("must_stay", "its disk is nearly full, and a replica of it fits on no other node", False)
 STARTING = Notice("starting", "it is starting", True)
 

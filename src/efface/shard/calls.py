@@ -91,6 +91,10 @@ class Probe(ToShard[None]):
     nbytes: int = 0  # that it would have to copy
 
 
+class IsServing(ToShard[bool]):
+    """Does this node's replica answer reads?"""
+
+
 class IsOutgrown(ToShard[bool]):
     """Has this node's replica long had no room to catch up?"""
 

@@ -1,21 +1,36 @@
 """Whether this node has room for one more replica. A copy into the reserve would stop all its shards' writes."""
 
 import math
+from collections import defaultdict
 from collections.abc import Mapping
+from dataclasses import dataclass
 
 from efface.base.errors import Unavailable
 from efface.base.room import Room, room_on
 from efface.base.tasks import every, now_s
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.model import Shard
+from efface.cluster.control.model import Shard, without
 from efface.cluster.etcd import log_files
+from efface.engine.slice import size_of
 from efface.shard import calls
 from efface.shard.replica import Replica
+from efface.shard.replication.recruiting import NEW_WRITES_BYTES
 
 LOOK_S = 1.0
 OFFER_S = 3.0  # in which a primary takes up an offer, or asks again
 RELIEF_S = 60.0  # in which the leader sends a replica elsewhere, if any node has room
+FEW_BYTES = 256 << 10  # that a replica may take of the reserve, since the other way is to delete it
+NEEDED_SHARE = 3 / 4  # of the reserve, for a replica that its shard cannot do without
 NO_ROOM = "no_room"
+
+
+@dataclass
+class _Copy:
+    """What a copy has asked of the reserve."""
+
+    is_needed: bool = False
+    borrowed_bytes: int = 0
+    refused_bytes: int = 0  # of the batch at which it has stopped
 
 
 class Intake:
@@ -29,6 +44,7 @@ class Intake:
         self._offers: dict[int, tuple[int, float]] = {}  # by shard: its size, and when the offer ends
         self._refused_until_s = 0.0
         self._unfitting_since_s: dict[int, float] = {}  # by shard that it holds, and has no room to catch up with
+        self._copies = defaultdict[int, _Copy](_Copy)
 
     async def run(self) -> None:
         await every(LOOK_S, self._look)
@@ -40,30 +56,67 @@ class Intake:
         await self._follower.reach(call.position)
         (replica := self._replicas[call.shard]).require_open()
         me, room, shard = self._env.node, self.room(), replica.shard
+        self._copies[call.shard].is_needed = not call.nbytes  # the log may still trust a replica that is lost
         has_place = me in shard.holders and not (me in shard.cramped and call.nbytes)
         has_place = has_place and not self._awaits_relief(call, room)
-        if room.is_exhausted or not (has_place or self._offer(call.shard, call.nbytes, room)):
+        is_stopped = self._is_stopped(call.shard, room) and call.nbytes != NEW_WRITES_BYTES
+        if room.is_exhausted or is_stopped or not (has_place or self._offer(call.shard, call.nbytes, room)):
             if self._is_needed_in(shard) and room.spare_bytes > 0:
                 self._refused_until_s = now_s() + OFFER_S
                 self._env.notices.warning(NO_ROOM, "its disk has no room for a replica that it should hold")
             raise Unavailable(f"the disk of {me} has no room for shard {call.shard}")
+
+    def require_room(self, call: calls.Replicate) -> None:
+        """A probe tells only of growth, and edits take room too. After a refusal the primary drops this node."""
+        if self._env.node not in self._replicas[call.shard].shard.joining:
+            return
+        copied = (change for change in call.changes if not change.ticket)
+        nbytes = sum(each.parcel.nbytes if each.parcel else sum(map(size_of, each.items)) for each in copied)
+        if not nbytes:
+            return
+        copy, room = self._copies[call.shard], self.room()
+        if not self._fits(call.shard, nbytes, room):
+            if copy.borrowed_bytes + nbytes > FEW_BYTES:
+                copy.refused_bytes = nbytes
+                raise Unavailable(f"the disk of {self._env.node} has no room for the rest of shard {call.shard}")
+            copy.borrowed_bytes += nbytes
+        copy.refused_bytes = 0
+
+    def _fits(self, number: int, nbytes: int, room: Room) -> bool:
+        is_needed = self._copies[number].is_needed or not self._can_wait(self._replicas[number].shard)
+        return room.fits(nbytes, NEEDED_SHARE if is_needed else 0.0)
+
+    def _is_stopped(self, number: int, room: Room) -> bool:
+        refused = self._copies[number].refused_bytes
+        return bool(refused) and not self._fits(number, refused, room)
+
+    def _can_wait(self, shard: Shard) -> bool:
+        me, min_disks = self._env.node, self._follower.state.min_disks
+        return len(shard.trusted) >= 2 and len(without(shard.roomy, me)) >= min_disks and me not in shard.unmerged
 
     def _awaits_relief(self, call: calls.Probe, room: Room) -> bool:
         """A holder catches up out of its reserve only if its shard has too few whole replicas, and gets no other."""
         me, state, shard = self._env.node, self._follower.state, self._replicas[call.shard].shard
         if not call.nbytes:
             return False
-        can_wait = len(shard.trusted) >= 2 and len(shard.roomy) >= state.min_disks
-        is_behind = me in shard.wanted and me not in (*shard.members, *shard.unmerged)
-        if not (can_wait and is_behind and room.spare_bytes > 0) or self._offer_to_catch_up(call, room):
+        is_behind = me in shard.wanted and me not in shard.members
+        if not (is_behind and self._can_wait(shard)) or self._offer_to_catch_up(call, room):
             self._unfitting_since_s.pop(call.shard, None)
             return False
         self._env.board.set_incoming_bytes(call.shard, 1)  # it takes no room from those that fit
         since_s = self._unfitting_since_s.setdefault(call.shard, now_s())
-        return len(shard.trusted) >= state.min_disks or now_s() < since_s + RELIEF_S
+        is_needed = len(shard.trusted) < state.min_disks and now_s() >= since_s + RELIEF_S
+        self._copies[call.shard].is_needed = is_needed
+        return not is_needed
+
+    def _lacking_bytes(self, number: int, nbytes: int) -> int:
+        """At least, if a copy is of that size."""
+        return max(nbytes - self._replicas[number].nbytes, self._copies[number].refused_bytes)
 
     def _offer_to_catch_up(self, call: calls.Probe, room: Room) -> bool:
-        if (lacking := call.nbytes - self._replicas[call.shard].nbytes) <= 0:
+        if (lacking := self._lacking_bytes(call.shard, call.nbytes)) <= 0:
+            return True
+        if not room.fits(0) and lacking <= FEW_BYTES and not self._copies[call.shard].refused_bytes:
             return True
         self._offers[call.shard] = call.nbytes, now_s() + OFFER_S
         self._env.board.set_incoming_bytes(call.shard, lacking)
@@ -73,8 +126,8 @@ class Intake:
         """One that only waits for other copies may yet fit."""
         if now_s() < self._unfitting_since_s.get(call.shard, math.inf) + RELIEF_S:
             return False
-        replica = self._replicas[call.shard]
-        return replica.open and self._offers[call.shard][0] - replica.nbytes >= self.room().spare_bytes
+        lacking = self._lacking_bytes(call.shard, self._offers[call.shard][0])
+        return self._replicas[call.shard].open and not self.room().fits(lacking)
 
     def _is_needed_in(self, shard: Shard) -> bool:
         return self._env.node in (*shard.members, *shard.wanted) or len(shard.roomy) < self._follower.state.min_disks
@@ -111,6 +164,8 @@ class Intake:
                 self._unfitting_since_s.pop(number, None)
             if is_copying:
                 self._offers.setdefault(number, (replica.shard.nbytes, 0.0))
+            elif self._env.node in replica.shard.trusted or self._env.node not in replica.shard.holders:
+                self._copies.pop(number, None)
         for number, (nbytes, ends_s) in list(self._offers.items()):
             replica = self._replicas[number]
             if self._is_copying(replica.shard):  # 0 says that its size is unknown, as it is while it loads

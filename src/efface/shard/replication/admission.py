@@ -4,16 +4,22 @@ from collections.abc import Callable
 
 from efface.base.errors import Overloaded, Refused
 from efface.base.room import Room, too_many_short
+from efface.cluster.control.placement import REPLICAS
+from efface.shard.replica import Replica
 from efface.shard.replication.commit import Commits
 from efface.shard.replication.members import Members
 
 WINDOW_BYTES = 8 << 20  # no client's write begins while more than this waits for the replicas
 UNCOMMITTED_BYTES = 128 << 20
+LENT_SHARE = 1 / 2  # of its reserve, from which a shard's only nearly full member goes on taking writes
 
 
 class Admission:
-    def __init__(self, shard: int, commits: Commits, members: Members, is_bundle_full: Callable[[], bool]) -> None:
-        self._shard, self._commits, self._members, self._is_bundle_full = shard, commits, members, is_bundle_full
+    def __init__(
+        self, replica: Replica, commits: Commits, members: Members, is_bundle_full: Callable[[], bool]
+    ) -> None:
+        self._shard, self._state = replica.number, replica.state
+        self._commits, self._members, self._is_bundle_full = commits, members, is_bundle_full
 
     @property
     def is_window_open(self) -> bool:
@@ -25,6 +31,10 @@ class Admission:
 
     def may_grow(self) -> bool:
         return not self._nearly_full(rooms := self._members.rooms()) and not _short_of_memory(rooms)
+
+    def has_room_to_spare(self) -> bool:
+        """For what can wait, and so gets nothing of a reserve."""
+        return self.may_grow() and all(room.fits(0) for room in self._members.rooms().values())
 
     def is_full(self) -> bool:
         """Whether a member's reserve has gone too."""
@@ -42,8 +52,15 @@ class Admission:
             raise self._refusal("memory", ", ".join(short))
 
     def _nearly_full(self, rooms: dict[str, Room]) -> list[str]:
-        """The members on whose disks a write would come out of the reserve."""
-        return sorted([node for node, room in rooms.items() if room.spare_bytes <= self._commits.uncommitted_bytes])
+        """The members on whose disks a write would come out of the reserve.
+
+        Where a write needs every replica, one such member cannot simply leave: its replica may fit nowhere else.
+        """
+        nbytes = self._commits.uncommitted_bytes
+        full = sorted([node for node, room in rooms.items() if not room.fits(nbytes)])
+        may_lend = len(full) == 1 and self._state.min_disks == REPLICAS
+        may_lend = may_lend and full[0] not in self._state.shards[self._shard].cramped  # another spare takes its place
+        return [] if may_lend and rooms[full[0]].fits(nbytes, LENT_SHARE) else full
 
     def _refusal(self, what: str, whose: str) -> Refused:
         problem = f"the {what} of {whose} is nearly full, so shard {self._shard} takes no writes"

@@ -39,7 +39,7 @@ async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
     """Room is asked for before the range is frozen. Afterwards it may use the reserve, since its writers wait."""
     await primary.writable()
     tenant = primary.state.tenants[call.tenant]
-    if not primary.may_grow and (tenant.move is None or primary.is_full):
+    if not primary.has_room_to_spare and (tenant.move is None or primary.is_full):
         raise Unavailable(f"shard {call.shard} has no room for more records")
     if call.forgotten:  # or an id of the range that is used again could get a version that it has had
         raise_watermark(primary, primary.slice(call.tenant), FORGOTTEN_KEY, call.forgotten)
@@ -68,7 +68,7 @@ async def take_strays(primary: Primary, call: TakeStrays) -> None:
     state, slice_ = primary.state, primary.slice(call.tenant)
     tenant = state.tenants[call.tenant]
     lacking = [item for item in call.items if is_lacking(item.head)]
-    if lacking and not primary.may_grow:
+    if lacking and not primary.has_room_to_spare:
         raise Unavailable(f"shard {call.shard} has no room for more records")
     call = replace(call, items=lacking)
     await _take(primary, call, lambda: bool(tenant.handing_over) and state.losses.trusted_at == call.trusted_at)

@@ -1,0 +1,61 @@
+"""Whether a snapshot and the bundle hold every acknowledged write of a lost shard (models/lost_shards.py).
+
+The first look only spares a give-up that would have to wait. The proof is the load itself (replay.py), since a primary
+that is only cut off goes on writing until it is fenced, and anything may be damaged in between.
+"""
+
+from efface.base.errors import Unavailable
+from efface.bundle.facts import Binder
+from efface.cluster.control.state import ClusterState
+from efface.shard.calls import ToShard
+from efface.shard.facts.access import Access
+from efface.shard.facts.binding import Binding
+from efface.shard.replica import Replica
+
+AGAIN_S = 30.0  # after which what was missing is looked for again
+NO_COPIES = "its writes were not being copied to the recovery bundle"
+NO_BINDER = "the recovery bundle has lost its checkpoint of the shard, or a part of that"
+NO_ENTRIES = "the recovery log is damaged, or a mirror that may have its last writes is away"
+NO_SNAPSHOT = "the snapshot that the copies of its writes build on is damaged, gone or was never taken"
+DAMAGED = "a copy of its writes or deletions in the recovery bundle is damaged or gone"
+
+
+class Incomplete(Unavailable):
+    """The message says what may be missing."""
+
+
+class FindGap(ToShard[str]):
+    """To any store process that has the shard's number. The reply is as that message, or empty."""
+
+    snapshot: int  # the number of a whole one, or 0
+
+
+def describe(shard: int, gap: str) -> str:
+    cure = "Bring a replica back, or see `efface cluster give-up`"
+    return f"cannot bring shard {shard} back by itself, since {gap}. {cure}"
+
+
+def require_no_gap(state: ClusterState, shard: int, binder: Binder, snapshot: int) -> None:
+    if (base := state.snapshots.carbon_bases.get(shard)) is None:
+        raise Incomplete(NO_COPIES)
+    if binder.has_gap or not state.snapshots.counts_carbons_of(binder.archive):
+        raise Incomplete(NO_BINDER)
+    if snapshot < max(base, binder.builds_on):
+        raise Incomplete(NO_SNAPSHOT)
+
+
+async def find_gap(replica: Replica, access: Access, call: FindGap) -> str:
+    """It changes nothing, and needs no key: the binder has each object's hash."""
+    await replica.follower.reach(call.position)
+    binding = Binding(replica, access, replica.follower.propose)
+    binder, later = await binding.latest(call.shard)
+    try:
+        require_no_gap(replica.state, call.shard, binder, call.snapshot)
+    except Incomplete as gap:
+        return str(gap)
+    if not later.is_whole:
+        return NO_ENTRIES
+    async for _, stored in binding.read(call.shard, sorted(binder.keys), binder):
+        if not (stored and stored.data):
+            return DAMAGED
+    return ""
