@@ -15,6 +15,11 @@ write. At the first round, the room went to the snapshot that had filled the pla
 
 **Cost.** Until the checkpoint that follows, those entries rest on one object.
 
-**Left.** A bundle with a mirror has no copies to give up, and neither has one whose log is nearly empty. They wait for room.
+**Later.** A reviewer (a model) saw that it deleted without a look at the gate, and did nothing if only the checkpoint was refused. It now looks first, and a
+store process whose checkpoints have found no room for 30 s does the same. A folder on a server keeps a ballast, as a bucket does. It was tested with a
+simulated quota, and not on NFS.
+
+**Left.** A folder on the machine's own disk has no ballast, since every small cluster would pay for it, and such a disk tells its room. Under a user's quota it does
+not, and if it has no copies to give up, it waits for room.
 
 **Tests.** `tests/simulation/test_full_places.py`, `tests/bundle/test_recovery_log.py`.

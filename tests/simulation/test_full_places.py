@@ -5,10 +5,12 @@ import asyncio
 import pytest
 
 from efface.api import schemas as s
+from efface.bundle.stores.objects import Full
 from tests.set_up import need
 from tests.simulation.archive import SlowStore, words_in_snapshots
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.test_facts import checkpoint
 
 
 async def fill_tenants(shop, count=120):
@@ -77,6 +79,22 @@ async def test_erasures_go_on_at_whichever_step_of_a_snapshot_the_quota_is_reach
     store.quota = float("inf")
     await shop.restore(whole)
     await reach("the restored cluster", lambda: shop.has_text("b", "text"))
+
+
+@simulated()
+async def test_second_copies_make_room_for_a_checkpoint_though_smaller_writes_still_fit(shop):
+    async def refuse_checkpoints(name, data, tag):
+        if name.startswith("facts/") and any(each in store.objects for each in copies):
+            raise Full("the quota is used up")
+        return await swap(name, data, tag)
+
+    await shop.store(record("a", "secret", who="ada"))
+    await checkpoint(shop)
+    await shop.store(record("b", "secret", who="ada"))
+    store, swap = shop.bundle, shop.bundle.swap
+    copies = need([name for name in store.objects if name.startswith("recovery-copies/")], "a second copy")
+    store.swap = refuse_checkpoints
+    assert (await shop.status_after(60, await shop.erase("ada"))).state == "complete"
 
 
 @pytest.mark.parametrize("place", ["archive", "bundle"])

@@ -32,13 +32,25 @@ from efface.base.birth_times import birth_ns
 from efface.base.config.files import sync_folder
 from efface.base.page_cache import read_if_cached
 from efface.base.reserve import fits_a_backup
-from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Full, Identity, Stored, TakenOver, Times
+from efface.bundle.stores.objects import (
+    ANCHOR,
+    BALLAST,
+    HAS_HAD_BALLAST,
+    ArchiveError,
+    Conflict,
+    Full,
+    Identity,
+    Stored,
+    TakenOver,
+    Times,
+)
 from efface.bundle.stores.threads import Threads, is_on_own_disk
 
 T = TypeVar("T")
 
 TIMEOUT_S = 120.0
 LOOP_BYTES = 256 << 10  # the most that is read on the event loop
+BALLAST_BYTES = 16 << 20
 SWAP_TRIES = 12
 PAUSE_S = 0.002  # at most, and doubling, between rivals that have deleted each other's drafts
 PUBLISHED_WITHIN_NS = 30 * 10**9  # from the writing of a draft to its renaming
@@ -223,11 +235,24 @@ class FolderStore:
         await self._run(rename_away)
 
     async def require_room(self, size: int) -> None:
-        if not fits_a_backup(size, await self._run(lambda: os.statvfs(self._root))):
+        def has_room() -> bool:
+            is_spent = (self._root / HAS_HAD_BALLAST).exists() and not (self._root / BALLAST).exists()
+            return not is_spent and fits_a_backup(size, os.statvfs(self._root))
+
+        if not await self._run(has_room):
             raise Full(f"the disk of {self.place} is full, but for the room that is kept for erasures")
 
     async def keep_reserve(self) -> None:
-        """A file system tells its room."""
+        """A machine's own disk tells its room, but a server need not tell of a quota. So that gets a ballast."""
+
+        def lay() -> None:
+            if not (self._root / BALLAST).exists() and fits_a_backup(BALLAST_BYTES, os.statvfs(self._root)):
+                self._swap(BALLAST, secrets.token_bytes(BALLAST_BYTES), None)  # which no server can compress
+            if (self._root / BALLAST).exists() and not (self._root / HAS_HAD_BALLAST).exists():
+                self._swap(HAS_HAD_BALLAST, b"", None)
+
+        if not self._is_on_own_disk or await self.get(HAS_HAD_BALLAST):
+            await self._run(lay)
 
     async def require_no_history(self, prefix: str) -> None:
         """A file system does not tell of its own snapshots and backups."""
@@ -352,10 +377,20 @@ class FolderStore:
             with contextlib.suppress(PermissionError):  # only root gives files away, and not on every server
                 os.chown(made, root.st_uid if os.geteuid() == 0 else -1, root.st_gid)
 
+    def _taking_ballast(self, action: Callable[[], T]) -> T:
+        """A write that finds no room frees the ballast's for its next try."""
+        try:
+            return action()
+        except OSError as error:
+            if error.errno in _FULL:
+                with contextlib.suppress(OSError):
+                    (self._root / BALLAST).unlink()
+            raise
+
     async def _run(self, action: Callable[[], T]) -> T:
         try:
             async with asyncio.timeout(TIMEOUT_S):
-                return await self._threads.run(action)
+                return await self._threads.run(lambda: self._taking_ballast(action))
         except OSError as error:
             cause = error.strerror or "it does not answer"
             if isinstance(error, PermissionError):

@@ -8,7 +8,7 @@ from efface.base.errors import Unavailable
 OWN_NAME = re.compile(r"(entries|keys|log|manifests|content-[0-9a-f]+/[0-9]+-[0-9a-f]+)/[0-9]+(\.[0-9]+)?-[0-9a-f]{16}")
 RESERVED = b"efface-reserved-1\n"
 ANCHOR = "anchor"  # is written once, so that its time tells a place from a copy
-BALLAST = "reserve/ballast"  # in the bundle's bucket: takes up the room that is kept for erasures
+BALLAST = "reserve/ballast"  # in a bundle that does not tell its room: takes up the room that is kept for erasures
 HAS_HAD_BALLAST = "reserve/laid"  # tells a ballast that was used up from one that has never fitted
 
 

@@ -106,7 +106,8 @@ class Collector:
         """No segment can go without a checkpoint, which needs room. A failed snapshot gets a round to free its own."""
         if place in self._full:
             async with place.within(LONG_STEP_S):
-                await reading.drop_copies(place.bundle.store)
+                if place.is_open((await gates.read(place.bundle)).gate):
+                    await reading.drop_copies(place.bundle.store)
         self._full.add(place)
 
     async def _cover_runs(self, place: Place, ends: dict[str, list[End]]) -> list[str]:
