@@ -27,6 +27,7 @@ from efface.bundle.tail import Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 from efface.cluster.control.mirrors import Mirrors
+from efface.cluster.control.placement import REPLICAS
 
 PATIENCE_S = 3.0
 GLANCE_S = 0.3  # for another node's call, which must not fail for a bundle that hangs
@@ -66,6 +67,7 @@ class Revocations:
         self._read: tuple[str, int] = ("", 0)  # a bundle's origin, and how far it has been read
         self._asked = self._answered = 0  # counts of questions
         self._is_known, self._known_at_s = False, -math.inf
+        self._home_read_at_s = -math.inf  # as `_known_at_s`, whatever the mirrors did
         self._has_note = False
         self._changed = Signal()
         env.net.handle(IsRevoked, self._answer)
@@ -79,8 +81,9 @@ class Revocations:
                 await self._changed.wait(60)
                 continue
             began_s = self._env.uptime_s()
-            self._is_known, self._answered = bool(await attempt(self._look())), asked
-            self._known_at_s = began_s if self._is_known else self._known_at_s
+            self._is_known, self._answered = bool(await attempt(self._look(began_s))), asked
+            if self._is_known:
+                self._known_at_s = self._home_read_at_s = began_s
             self._changed.notify()
 
     async def _await_look(self, timeout_s: float) -> None:
@@ -93,7 +96,15 @@ class Revocations:
         await attempt(self._await_look(GLANCE_S))
         if node in self._withdrawn:
             return True
-        return False if self._env.uptime_s() < self._known_at_s + LOOK_LASTS_S else None
+        read_at_s = self._home_read_at_s if self._has_none_to_spare() else self._known_at_s
+        return False if self._env.uptime_s() < read_at_s + LOOK_LASTS_S else None
+
+    def _has_none_to_spare(self) -> bool:
+        """Then no node can have been removed, since a fourth starts only once the home knows of it (sharing.py)."""
+        nodes = self._log.state.nodes
+        present = [node for name, node in nodes.items() if name not in self._log.state.admissions.withdrawn]
+        has_grown = len(present) > REPLICAS or self._joined.keys() - nodes.keys()
+        return not (has_grown or any(node.leaving for node in present))
 
     async def _answer(self, call: IsRevoked) -> bool:
         await self._await_look(PATIENCE_S)
@@ -109,7 +120,7 @@ class Revocations:
             raise Unavailable(CANNOT_TELL)
         return [*(node.member for node in self._log.state.nodes.values()), *self._joined.values()]
 
-    async def _look(self) -> bool:
+    async def _look(self, began_s: float) -> bool:
         known, noted = self._log.state.bundle, await self._noted_position()
         self._has_note = bool(noted)
         try:
@@ -129,6 +140,7 @@ class Revocations:
                         break
         except (ArchiveError, TimeoutError):
             return not known.shared
+        self._home_read_at_s = began_s if tail.position >= noted else self._home_read_at_s
         return tail.position >= noted if len(found) >= mirrors.reads_needed else not known.shared
 
     def _mirrors(self) -> Mirrors:

@@ -23,6 +23,7 @@ from efface.cluster.control.bundle import sharers
 from efface.cluster.control.carbons import kept_waiting
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
+from efface.cluster.control.placement import REPLICAS
 
 ASK_S = 2.0
 TURN_S = 1.0  # each control node leaves it to those before it for this long
@@ -36,6 +37,7 @@ class Sharing:
     def __init__(self, env: Environment, log: Log, site: Site) -> None:
         self._env, self._log, self._state, self._site = env, log, log.state, site
         self.trouble = ""
+        self._added_by = 0  # a position of the log that has this node
         env.net.handle(calls.SeesBundle, self._sees)
 
     async def run(self) -> NoReturn:
@@ -58,7 +60,7 @@ class Sharing:
         if self._has_joined or any(member.name == env.node for member in env.config.founders):
             return
         await insist(self._catch_up)  # what follows must not go by an old part of the log
-        while not await attempt(self._may_join()):
+        while not (await attempt(self._may_join()) and await attempt(self._is_known_at_home())):
             await asyncio.sleep(TURN_S)
         env.notices.clear(KEPT_OUT)
 
@@ -91,6 +93,15 @@ class Sharing:
                 reason = str(failure)
         env.notices.problem(KEPT_OUT, f"{DOES_NOT_JOIN} {unseen} ({reason}). {SHARE}")
         return False
+
+    async def _is_known_at_home(self) -> bool:
+        """No node of three can be removed before a fourth has started. So the home alone can rule that out."""
+        if not self._state.bundle.mirrors.read or self._state.size > REPLICAS or self._has_joined:
+            return True
+        self._added_by = self._added_by or self._state.position
+        async with self._site.within(LOOK_S):
+            tail = (await self._site.find())[1]
+        return tail is not None and tail.position >= self._added_by
 
     async def _sees_snapshots(self) -> bool:
         """Every erasure waits for a control node that does. A restored cluster has yet to leave its marker."""

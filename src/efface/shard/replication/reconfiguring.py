@@ -1,12 +1,14 @@
 """A primary watches its members, and proposes the changes that steering.py asks for."""
 
+import asyncio
 from functools import partial
 
 from msgspec.structs import replace
 
 from efface.base.probation import Probation
-from efface.base.tasks import Signal, TaskGroup, every, together
+from efface.base.tasks import Signal, TaskGroup, attempt, attempt_all, every, together
 from efface.cluster.control import commands as c
+from efface.shard import calls
 from efface.shard.replication import recruiting
 from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.lookout import Lookout
@@ -14,6 +16,7 @@ from efface.shard.replication.primary import Primary, Stage
 from efface.shard.replication.steering import Look, awaited, heirs, steer
 
 SLOW_DISK_S = 3.0  # that its own sync may take longer than the others'
+HOME_S = 3.0  # that a primary which has just started waits for the bundle's home
 
 
 class Reconfiguring:
@@ -29,6 +32,7 @@ class Reconfiguring:
             self._watch_links(),
             every(TICK_S, self._change_members, self._due),
             every(1.0, self._report_merged),
+            self._yield_if_home_is_away(),
             every(1.0, self._choose_copies, self._replica.changed),
         )
 
@@ -80,6 +84,22 @@ class Reconfiguring:
         if change:
             cramped += [node for node in shard.cramped if node not in (*cramped, *change.in_sync, *change.joining)]
             await replica.follower.propose(replace(change, nbytes=replica.nbytes, cramped=tuple(cramped)))
+
+    async def _yield_if_home_is_away(self) -> None:
+        """A replica that has gone on serving knows what was shown, and needs only a mirror to lead."""
+        replica, carbons = self._replica, self._primary.facts.carbons
+
+        async def serving(node: str) -> str | None:
+            call = calls.IsServing(replica.number, self._state.position)
+            return node if await self._env.net.call(self._env.store_of(node, replica.number), call, HOME_S) else None
+
+        while carbons.need_binder and self._state.bundle.mirrors.written:
+            await asyncio.sleep(HOME_S)
+            shard = replica.shard
+            heir = next(filter(None, await attempt_all(map(serving, heirs(shard)))), None)
+            if heir and carbons.need_binder and self._primary.current:
+                roles = shard.in_sync, shard.joining, shard.suspect, shard.learners
+                await attempt(replica.follower.propose(c.Configure(replica.number, shard.epoch, heir, *roles)))
 
     async def _report_merged(self) -> None:
         replica, links = self._replica, self._members.links
