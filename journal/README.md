@@ -168,6 +168,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Service after a stall](thaw.md)
 - [Full disks](full-disks.md)
 - [A lost shard](lost-shards.md)
+- [Giving a shard up with no operator](lossless-give-ups.md)
 - [What a node assumes of its machine](platform.md)
 - [What the code assumes of others](assumptions.md)
 

@@ -58,4 +58,4 @@ is now compared by its version.
 - The interim snapshot was first kept until a later automatic one. With the schedule off, it then kept every marker of a deletion from being forgotten.
   So did the last interim one, which is now replaced after `deleted_keep_s`.
 - One test of two eras failed once clusters had a snapshot from the start. It fails under 0.3.0 too if it takes one: both nodes of the old side have then
-  forked from the new log, and their shard waits for its third node. That is listed among the known issues.
+  forked from the new log, and their shard waits for its third node. [It now comes back by itself](lossless-give-ups.md).

@@ -44,8 +44,7 @@ Only from seven nodes up. It has not been measured.
 ## What is left
 
 - A large shard's writes from before a lost binder or a damaged snapshot are exposed until [an interim snapshot](carbon-bases.md) is whole.
-- The operator still gives the shard up. To do that unasked and then destroy the old nodes' keys, the cluster would have to read the snapshot
-  and all carbons first.
+- The operator had to give the shard up. [Now the cluster does](lossless-give-ups.md), if nothing is missing.
 - Nobody reads a carbon's items before a give-up, so damage to them shows only then, as a warning.
 
 ## The checks

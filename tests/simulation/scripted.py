@@ -5,6 +5,7 @@ import contextlib
 import functools
 import inspect
 import itertools
+import math
 from collections.abc import AsyncIterator, Callable, Container
 from typing import Any
 from unittest.mock import AsyncMock, patch
@@ -35,9 +36,25 @@ PATIENCE_S = 120
 def losing_writes() -> Any:
     """Decorates a test of what follows a loss of writes, which needs seven nodes only to keep a majority.
 
-    Carbons are made and purged, but no give-up reads them.
+    Carbons are made and purged, but no give-up reads them. So the cluster must not begin one itself.
     """
-    return patch("efface.shard.facts.replay.reclaim", AsyncMock())
+    return _Patches(patch("efface.shard.facts.replay.reclaim", AsyncMock()), waiting_for_operator())
+
+
+def waiting_for_operator() -> Any:
+    """Decorates a test of a shard that stays lost, on nodes that would otherwise bring it back."""
+    return patch("efface.placement.lost.LEAST_LOST_S", math.inf)
+
+
+class _Patches(contextlib.ExitStack, contextlib.ContextDecorator):
+    def __init__(self, *patches: Any) -> None:
+        super().__init__()
+        self._patches = patches
+
+    def __enter__(self) -> Any:
+        for each in self._patches:
+            self.enter_context(each)
+        return self
 
 
 def without_interim_snapshots() -> Any:

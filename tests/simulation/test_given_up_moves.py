@@ -14,7 +14,7 @@ from efface.shard.spread import moving
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.archive_faults import flip
 from tests.simulation.plain import record
-from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.scripted import reach, simulated, waiting_for_operator, within
 from tests.simulation.words import make_word
 
 NAMES = sorted(f"r{n}" for n in range(30))
@@ -121,6 +121,7 @@ async def test_a_range_is_copied_again_if_its_target_is_given_up_before_the_flip
     assert await first_whole_search(shop) == NAMES
 
 
+@waiting_for_operator()
 @simulated(**SHAPE)
 async def test_damage_to_another_shards_part_of_the_newest_snapshot_costs_a_give_up_nothing(shop):
     await (other := shop.other("other")).store(record("r", "text"))

@@ -14,7 +14,14 @@ from tests.simulation.bundling import Backup
 from tests.simulation.engine_faults import put_back, shards_of
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
-from tests.simulation.scripted import losing_writes, reach, simulated, within, without_interim_snapshots
+from tests.simulation.scripted import (
+    losing_writes,
+    reach,
+    simulated,
+    waiting_for_operator,
+    within,
+    without_interim_snapshots,
+)
 from tests.simulation.test_unfilled_holders import hold_copies
 
 WITH_ADA = s.Record("ticket", ["ada"], [s.Chunk("word")])
@@ -50,6 +57,7 @@ def start(*machines):
         machine.start()
 
 
+@waiting_for_operator()
 @pytest.mark.parametrize("backup", ["old too", "emptied", "down"])
 @pytest.mark.parametrize("is_erased_first", [True, False])
 @simulated(nodes=9, evict_after_s=3600.0)

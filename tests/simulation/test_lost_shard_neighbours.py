@@ -9,7 +9,7 @@ from tests.set_up import need
 from tests.simulation import test_lost_shards as lost
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import simulated, waiting_for_operator
 from tests.simulation.test_given_up_moves import NAMES, WORDS, held_by
 
 
@@ -32,6 +32,7 @@ async def test_a_lost_shard_holds_up_no_other_tenant_though_a_snapshot_is_older_
     assert status.state == "complete", status.waiting_on
 
 
+@waiting_for_operator()
 @simulated(nodes=9, shards=3, evict_after_s=5.0)
 async def test_the_old_row_of_a_record_that_gained_its_subject_on_the_lost_shard_is_purged(shop):
     await shop.store(*(record(name, WORDS[name]) for name in NAMES))

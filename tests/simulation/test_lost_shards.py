@@ -11,7 +11,7 @@ from efface.cluster.keys import replica_keys
 from tests.simulation import inspection
 from tests.simulation.scenarios import scenario, summarise, write
 from tests.simulation.schedule import simulate
-from tests.simulation.scripted import losing_writes
+from tests.simulation.scripted import losing_writes, waiting_for_operator
 from tests.simulation.world import Shape
 
 SHAPE = {"nodes": 7, "shards": 7, "evict_after_s": 5.0}
@@ -96,6 +96,7 @@ def losing(world, shard):
     return sorted(nodes), lost, [n for n, one in enumerate(shards) if nodes & set(one.holders) and n not in lost]
 
 
+@waiting_for_operator()
 @bare()
 async def test_a_lost_shard_holds_up_only_its_own_tenants_and_loses_nothing_if_a_replica_returns(clients):
     world = clients.world

@@ -19,6 +19,7 @@ from tests.simulation.engine_faults import put_back, shards_of
 from tests.simulation.faults import Faults
 from tests.simulation.sabotage import KEPT, SECRET, erase, record, run, state_of
 from tests.simulation.scenarios import delay, is_a
+from tests.simulation.scripted import waiting_for_operator
 from tests.simulation.settling import owes_merges, unwhole
 from tests.simulation.world import Shape, World
 
@@ -101,6 +102,7 @@ def test_a_disk_too_young_for_its_node_to_notice_neither_answers_nor_overwrites(
     run(script, Shape(nodes=nodes, shards=1, audit_pause_s=3600))
 
 
+@waiting_for_operator()
 @pytest.mark.parametrize("old", ["folder", "segment"])
 def test_files_that_lack_only_the_last_write_do_not_answer_even_with_no_peer_up(old):
     async def script(clients: Clients) -> None:

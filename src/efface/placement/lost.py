@@ -1,4 +1,7 @@
-"""Regroups a lost shard whose writes are all on nodes that are up, and gives up any other when an operator asks."""
+"""Brings a lost shard back if its writes are all on nodes that are up, or in a snapshot and the recovery bundle.
+
+Any other is given up only when an operator asks.
+"""
 
 import logging
 from collections.abc import Collection
@@ -8,12 +11,13 @@ from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.notices import Knock
-from efface.base.tasks import attempt, attempt_all, every
+from efface.base.tasks import attempt, attempt_all, every, now_s, together
+from efface.cluster.control import carbons
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.holders import Doubt
 from efface.cluster.control.placement import REPLICAS, Pool
-from efface.cluster.control.refills import best_snapshot, is_lost
+from efface.cluster.control.refills import best_snapshot, is_lost, whole_number
 from efface.cluster.control.regrouping import have_all_writes
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
@@ -23,6 +27,8 @@ from efface.placement.balance import node_loads
 from efface.placement.health import Health
 from efface.proof.documents import rfc3339
 from efface.shard.calls import Probe
+from efface.shard.facts import completeness
+from efface.shard.replication.recruiting import RESTART_S
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +36,8 @@ LOOK_S = 1.0
 PROBE_S = 2.0
 TENANTS_NAMED = 100  # in a refusal
 REGROUP_AFTER_S = 10.0  # nodes that start together may be that far apart, and a regrouping copies the whole shard
+LEAST_LOST_S = REGROUP_AFTER_S + 2 * LOOK_S  # before a lossless give-up, which costs more
+FIND_GAP_S = 900.0
 
 
 class GiveUpShard(Call[s.GivenUp]):
@@ -46,10 +54,12 @@ class LostShards:
         self._follower, self._env, self._state = follower, follower.env, follower.state
         self._health, self._ledger, self._vault = health, ledger, vault
         self._announcer = Announcer(self._env, self._state)
+        self._lost_s: dict[int, float] = {}  # by shard, in this process's own looks
+        self._gaps: dict[int, tuple[str, float]] = {}  # by shard: what is missing, and when to look again
         self._env.net.handle(GiveUpShard, self._give_up)
 
     async def run(self) -> None:
-        await every(LOOK_S, self._look)
+        await together(every(LOOK_S, self._look), every(LOOK_S, self._give_up_the_long_lost))
 
     def has(self, number: int) -> bool:
         return self._health.in_touch and is_lost(self._state, number, self._down())
@@ -63,19 +73,79 @@ class LostShards:
 
     async def _look(self) -> None:
         state, health = self._state, self._health
+        self._lost_s = {n: self._lost_s.get(n, 0) + LOOK_S for n in range(len(state.shards)) if self.has(n)}
         if health.leads and self._follower.booted:
             gone = {name for name in self._down() if health.away_s[name] >= REGROUP_AFTER_S}
             await attempt_all(self._regroup(n) for n in state.losses.write_sets if is_lost(state, n, gone))
             await attempt_all(
                 self._refill_without(n, refill.snapshot, gone)
                 for n, refill in state.snapshots.refills.items()
-                if is_lost(state, n, gone)
+                if is_lost(state, n, gone) and n not in state.losses.unproven
             )
+            await attempt_all(self._follow_proof(n, gone) for n in state.losses.unproven)
             if not state.snapshots.restoring:
                 await attempt_all(
                     self._merge_without(n, gone) for n in state.losses.reloading if is_lost(state, n, gone)
                 )
             await self._end_refills_from_nothing()
+
+    async def _give_up_the_long_lost(self) -> None:
+        """It waits as long as a restart may take, since a load from the snapshot takes longer still."""
+        state, notices = self._state, self._env.notices
+        wait_s = max(min(RESTART_S, self._env.settings.evict_after_s), LEAST_LOST_S)
+        may_begin = self._health.leads and self._follower.booted and not state.snapshots.restoring
+        due = [
+            number
+            for number, lost_s in (self._lost_s.items() if may_begin and carbons.are_wanted(state) else ())
+            if lost_s >= wait_s and number not in state.snapshots.refills and number not in state.losses.unproven
+        ]
+        self._gaps = {number: gap for number, gap in self._gaps.items() if number in due}
+        if self._gaps:
+            gaps = (completeness.describe(number, gap) for number, (gap, _) in self._gaps.items())
+            notices.problem("incomplete", "; ".join(gaps))
+        else:
+            notices.clear("incomplete")
+        await attempt_all(self._give_up_if_complete(n) for n in due if now_s() >= self._gaps.get(n, ("", 0.0))[1])
+
+    async def _give_up_if_complete(self, number: int) -> None:
+        state, env, epoch = self._state, self._env, self._state.shards[number].epoch
+        call = completeness.FindGap(number, state.position, self._whole_snapshot(number)[1])
+        try:
+            gap = await env.net.call(env.store_of(env.node, number), call, FIND_GAP_S)
+        except Unavailable as failure:
+            gap = str(failure)
+        if gap:
+            self._gaps[number] = gap, now_s() + completeness.AGAIN_S
+        elif self.has(number) and epoch == state.shards[number].epoch:
+            log.warning("shard %d is lost, and is made again from the snapshot and the recovery bundle", number)
+            await self._give_up_losslessly(number)
+
+    def _whole_snapshot(self, number: int) -> tuple[str, int]:
+        """Its id and its number, or "" and 0."""
+        name = best_snapshot(self._state, number)
+        return (name, found) if (found := whole_number(self._state, number, name)) else ("", 0)
+
+    async def _follow_proof(self, number: int, gone: Collection[str]) -> None:
+        """It begins again if a node or its snapshot has gone, or a better source has come."""
+        state = self._state
+        if not (unproven := state.losses.unproven.get(number)):
+            return
+        in_sync, refill = state.shards[number].in_sync, state.snapshots.refills.get(number)
+        lacks_snapshot = refill and refill.snapshot and not state.snapshots.is_ready(refill.snapshot)
+        back = [name for name in self._copies(number) if name in unproven.whole]
+        has_better = back or unproven.snapshot < self._whole_snapshot(number)[1]
+        if is_lost(state, number, gone) or lacks_snapshot or (has_better and set(unproven.whole).isdisjoint(in_sync)):
+            await self._give_up_losslessly(number)
+
+    async def _give_up_losslessly(self, number: int) -> None:
+        """A replica that has every write needs no snapshot, whose place may be what holds the load up."""
+        state, epoch, unproven = self._state, self._state.shards[number].epoch, self._state.losses.unproven.get(number)
+        keyless = await self._keyless(number)
+        homes, copies = self._homes(keyless), tuple(name for name in self._copies(number) if name not in keyless)
+        if len(homes) >= state.min_disks:
+            await self._require_up(sorted({*homes, *copies} - self._health.away_s.keys()))
+            snapshot = "" if unproven and set(unproven.whole) & set(copies) else self._whole_snapshot(number)[0]
+            await self._follower.propose(c.GiveUp(number, epoch, homes, snapshot, "cluster", copies, is_lossless=True))
 
     async def _refill_without(self, number: int, snapshot: str, gone: Collection[str]) -> None:
         """A refill waits for each of its nodes. So it begins again without those gone, and merges them late."""
@@ -104,7 +174,7 @@ class LostShards:
         """Their snapshot has been abandoned since, and with no archive nobody would load it."""
         snapshots = self._state.snapshots
         for number, refill in list(snapshots.refills.items()):
-            if not refill.unemptied and not snapshots.is_ready(refill.snapshot):
+            if not (refill.unemptied or snapshots.is_ready(refill.snapshot) or number in self._state.losses.unproven):
                 await self._follower.propose(c.Refilled(number, refill.position))
 
     async def _probe(self, number: int, node: str) -> str:
@@ -136,10 +206,10 @@ class LostShards:
         earlier = state.snapshots.given_up.get(number)
         if earlier and call.request and call.request == earlier.request:
             return self._describe(number, earlier.snapshot)
-        keyless = await self._keyless(number) if self.has(number) else []
+        keyless = await self._keyless(number) if self._may_give_up(number) else []
         if not self._health.in_touch or state.snapshots.restoring:
             raise Unavailable("this node cannot tell now which nodes are up")
-        if self.has(number):
+        if self._may_give_up(number):
             if len(homes := self._homes(keyless)) < state.min_disks:
                 problem = f"a shard needs {state.min_disks} sound nodes; add or start one first"
                 raise Refused(409, "too_few_nodes", problem)
@@ -159,6 +229,10 @@ class LostShards:
         if earlier:
             problem += f". {_reminder(self._describe(number, earlier.snapshot))}"
         raise Refused(409, "replica_up", problem)
+
+    def _may_give_up(self, number: int) -> bool:
+        """The cluster's own attempt may be waiting for what is lost."""
+        return self.has(number) or number in self._state.losses.unproven
 
     async def _require_up(self, nodes: list[str]) -> None:
         """The refill waits for each, and one that has just died does not count as away yet."""

@@ -22,6 +22,13 @@ class Fallback(Struct, array_like=True):
     whole_at_ms: int  # the time of the older snapshot that it got too, or 0
 
 
+class Unproven(Struct):
+    """A shard that the cluster has given up by itself, until it has been found to hold every acknowledged write."""
+
+    snapshot: int  # the number of the whole one that it is loaded from, or 0
+    whole: tuple[str, ...]  # the nodes whose replicas were trusted when it was lost, and have lost nothing since
+
+
 class Losses(Struct):
     latest_at: int = 0  # a position
     trusted_at: int = 0  # the same, of the last start on the operator's word, or `rescue` since
@@ -36,6 +43,7 @@ class Losses(Struct):
     depleted: dict[int, None] = {}  # those with too few trusted replicas ever since a holder was revoked
     subjects_logged_at: int = 0  # the position of the last `LogSubjects`, from version 4 on
     fallbacks: dict[int, Fallback] = {}  # the last of each shard
+    unproven: dict[int, Unproven] = {}  # by shard
 
     def went_back_at(self, shard: int) -> int:
         """The last position at which all of the shard's replicas may have gone back to older records, or 0."""

@@ -141,6 +141,11 @@ class Shard(Struct, frozen=True, dict=True):
     def unmerged(self) -> tuple[str, ...]:
         return self.doubted(Doubt.UNMERGED)
 
+    @property
+    def awaits_merge(self) -> bool:
+        """A node keeps that doubt after its copy has gone."""
+        return any(node in self.holders for node in self.unmerged)
+
     def _members_as(self, roles: Container[Role]) -> tuple[str, ...]:
         return tuple(node for node in self.members if self.replicas[node].role in roles)
 

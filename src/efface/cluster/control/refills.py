@@ -5,15 +5,18 @@ does the newest snapshot. Only then does any take a role, and all are merged. Re
 the snapshot are in other shards' files, and come last, through its primary. It serves once it has them. Its former
 holders stay custodians until they are revoked. If the snapshot turns out to be damaged, all of this is done again with
 the one before it, and with what has been loaded.
+
+A *lossless* give-up needs no operator (models/lost_shards.py). Its primary ends the merge only if it has read every
+acknowledged write (shard/facts/completeness.py). Until then no holder is revoked, and each new attempt is lossless too.
 """
 
 from collections.abc import Container
 
 from efface.cluster.control import commands as c
 from efface.cluster.control.fields import StateFields
-from efface.cluster.control.holders import Doubt
-from efface.cluster.control.losses import Fallback
-from efface.cluster.control.model import merged_from, without
+from efface.cluster.control.holders import Doubt, Event
+from efface.cluster.control.losses import Fallback, Unproven
+from efface.cluster.control.model import Shard, merged_from, without
 from efface.cluster.control.regrouping import STRIKES_ALL_SINCE, have_all_writes
 from efface.cluster.control.snapshots import LOSSES_KEPT, OUTDATED, GivingUp, Refill, Snapshot
 
@@ -60,6 +63,19 @@ def best_snapshot(state: StateFields, shard: int) -> str:
     return max(filter(known.is_ready, known.by_id), key=rank, default="")
 
 
+def whole_number(state: StateFields, shard: int, name: str) -> int:
+    """0 for a snapshot that lacks some of the shard's items, or has writes that a restore has undone."""
+    known = state.snapshots
+    is_whole = known.is_ready(name) and _is_whole_for(state, known.by_id[name], shard)
+    return known.by_id[name].number if is_whole and known.by_id[name].number not in known.rolled_back else 0
+
+
+def needs_proof(state: StateFields, number: int) -> bool:
+    """Whether only the snapshot and the bundle can show that a lossless give-up is one."""
+    unproven = state.losses.unproven.get(number)
+    return unproven is not None and set(unproven.whole).isdisjoint(state.shards[number].in_sync)
+
+
 def fallback(state: StateFields, shard: int, loaded: Snapshot) -> str | None:
     """None if the shard has got all of this snapshot. Otherwise the one before it, or "" if there is none."""
     known = state.snapshots
@@ -88,12 +104,28 @@ def give_up(state: StateFields, command: c.GiveUp) -> None:
     snapshots.given_up[command.shard] = GivingUp(
         command.request or (earlier.request if earlier else ""),
         command.snapshot,
-        snapshots.is_made_whole(command.snapshot, command.shard),
+        command.is_lossless or snapshots.is_made_whole(command.snapshot, command.shard),
     )
     state.reload([command.shard])
-    if command.damage_found_ms:
+    unproven = state.losses.unproven.pop(command.shard, None)
+    if command.is_lossless:
+        _begin_proof(state, command, shard, unproven.whole if unproven else shard.trusted)
+    elif command.damage_found_ms:
         older = snapshots.by_id.get(command.snapshot)
         state.losses.fallbacks[command.shard] = Fallback(command.damage_found_ms, older.at_ms if older else 0)
+
+
+def _begin_proof(state: StateFields, command: c.GiveUp, before: Shard, whole: tuple[str, ...]) -> None:
+    """Those that return later are merged too, in case the bundle has lost its last entries without a trace."""
+    number, members = command.shard, state.shards[command.shard].members
+    whole = tuple(name for name in whole if name not in before.doubted(Doubt.LACKING))
+    state.losses.unproven[number] = Unproven(whole_number(state, number, command.snapshot), whole)
+    state.note(number, Event.OWE_MERGE, (name for name in (*before.in_sync, *before.unmerged) if name not in members))
+
+
+def end_proof(state: StateFields, number: int) -> None:
+    if state.shards[number].trusted and number not in state.snapshots.refills:
+        state.losses.unproven.pop(number, None)
 
 
 def end_restore(state: StateFields) -> None:
@@ -108,9 +140,13 @@ def end_restore(state: StateFields) -> None:
 def advance(state: StateFields, command: c.Emptied | c.Refilled) -> None:
     refills = state.snapshots.refills
     if (refill := refills.get(command.shard)) and refill.position == command.given_up_at:
+        is_unloaded = isinstance(command, c.Refilled) and not state.snapshots.is_ready(refill.snapshot)
+        if is_unloaded and command.shard in state.losses.unproven:
+            return
         if isinstance(command, c.Emptied):
             refill.unemptied = without(refill.unemptied, command.node)
         if isinstance(command, c.Refilled) and command.lacks_moved:
             refill.is_loaded = True
         elif not refill.unemptied and (isinstance(command, c.Refilled) or not refill.snapshot):
             del refills[command.shard]
+            end_proof(state, command.shard)

@@ -56,8 +56,11 @@ def writers_while_short(state: StateFields, number: int) -> set[str]:
 def strike(state: StateFields, node: str, shards: Iterable[int]) -> None:
     """The node may have lost what it was given of these shards."""
     write_sets = state.losses.write_sets
-    for number in filter(write_sets.__contains__, shards):
-        write_sets[number] = _distinct(state, [without(nodes, node) for nodes in write_sets[number]])
+    for number in shards:
+        if number in write_sets:
+            write_sets[number] = _distinct(state, [without(nodes, node) for nodes in write_sets[number]])
+        if unproven := state.losses.unproven.get(number):
+            unproven.whole = without(unproven.whole, node)
 
 
 def note_revoked(state: StateFields, node: str, shards: Sequence[int]) -> None:

@@ -6,7 +6,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control import regrouping
 from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Event
-from efface.cluster.control.model import Node, majority, owner_of, without
+from efface.cluster.control.model import Node, Shard, majority, owner_of, without
 
 
 def can_revoke(state: StateFields, name: str, absent: Container[str]) -> bool:
@@ -21,11 +21,12 @@ def can_revoke(state: StateFields, name: str, absent: Container[str]) -> bool:
 def guarded(state: StateFields, name: str, absent: Container[str]) -> list[int]:
     """The shards of which the node may hold one of the last copies."""
     needed = 1 if state.nodes[name].stray_key and state.size == 2 else min(2, state.min_disks)
-    return [
-        number
-        for number, shard in enumerate(state.shards)
-        if name in shard.holders and sum(other != name and other not in absent for other in shard.trusted) < needed
-    ]
+
+    def is_guarded(number: int, shard: Shard) -> bool:
+        is_short = sum(other != name and other not in absent for other in shard.trusted) < needed
+        return is_short or number in state.losses.unproven
+
+    return [number for number, shard in enumerate(state.shards) if name in shard.holders and is_guarded(number, shard)]
 
 
 def revoke(state: StateFields, command: c.Revoke) -> None:

@@ -13,8 +13,10 @@ from msgspec.structs import replace
 from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, insist
 from efface.bundle.facts import Binder, Commit, Facts
+from efface.cluster.control.refills import needs_proof
 from efface.shard.facts.binding import Binding, unchanged
 from efface.shard.facts.carbons import Carbons, Leader
+from efface.shard.facts.completeness import NO_ENTRIES, Incomplete
 from efface.shard.facts.sealer import Sealer
 from efface.shard.facts.sheets import Sheets, united
 from efface.shard.replica import Replica
@@ -148,6 +150,8 @@ class Checkpoints:
             if self._has_earlier:
                 return
             earlier = await self._binding.earlier_entries()
+            if not earlier.is_whole and needs_proof(self._state, self._shard):  # the binder would keep the gap
+                raise Incomplete(NO_ENTRIES)
             with self._binding.writing() as writing:
                 carbons = await self._carbons.file(writing, earlier.terms)
 

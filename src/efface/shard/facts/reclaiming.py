@@ -22,7 +22,7 @@ async def reclaim(primary: Primary) -> None:
         if primary.replica.number in snapshots.carbon_bases:
             carbons.note_loss()
         return
-    if snapshots.newest_current < binder.builds_on:
+    if snapshots.newest_current < binder.builds_on and primary.replica.number not in primary.state.losses.unproven:
         carbons.note_loss()
     summaries = {key: summary async for key, summary in carbons.summaries() if summary}
     with_former = binder.archive not in snapshots.carbon_names

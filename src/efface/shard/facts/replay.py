@@ -13,8 +13,11 @@ from efface.base.digests import united
 from efface.base.items import Head, Item, Kind, record_detail, vacant_outline
 from efface.base.tasks import paced
 from efface.bundle.facts import Commit, Did, Fact
+from efface.cluster.control.refills import needs_proof
 from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
+from efface.shard.facts import completeness
+from efface.shard.facts.completeness import Incomplete
 from efface.shard.facts.items import after, lost_record
 from efface.shard.facts.reclaiming import reclaim
 from efface.shard.jobs.deleting import deletion_of, vacated
@@ -30,12 +33,10 @@ Lacking = dict[bytes, dict[bytes, list[Fact]]]  # by tenant and key
 
 
 async def replay(primary: Primary) -> None:
-    state, sheets = primary.state, primary.facts.sheets
-    if primary.replica.number not in state.losses.reloading or not state.bundle.shared:
+    state, sheets, number = primary.state, primary.facts.sheets, primary.replica.number
+    if number not in state.losses.reloading or not (state.bundle.shared or needs_proof(state, number)):
         return
-    await primary.facts.checkpoints.fold_earlier()  # its former members may only be cut off, and still take writes
-    await reclaim(primary)
-    lacking = await _lacking(primary)
+    lacking = await _read_until_complete(primary)
     # They are saved anew, since their sheets may count as covered by a snapshot that was made of old folders.
     again = {tenant: [fact for facts in its.values() for fact in facts] for tenant, its in lacking.items()}
     await primary.follower.bundled(max((state.tenants[tenant].erased_at for tenant in again), default=0))
@@ -48,6 +49,33 @@ async def replay(primary: Primary) -> None:
                 primary.adopt(tenant, [_numbered(slice_, item, seqno, facts[-1]) for seqno, item in numbered])
     for tenant in [slice_.tenant for slice_ in primary.replica.slices() if slice_.catalog.recipes]:
         await _remove_orphans(primary, tenant)
+
+
+async def _read_until_complete(primary: Primary) -> Lacking:
+    """If no operator has accepted a loss, the term goes no further until all is there."""
+    notices, name = primary.env.notices, f"unproven_{primary.replica.number}"
+    try:
+        while True:
+            try:
+                return await _read(primary)
+            except Incomplete as gap:
+                notices.problem(name, completeness.describe(primary.replica.number, str(gap)))
+                await asyncio.sleep(completeness.AGAIN_S)
+    finally:
+        notices.clear(name)
+
+
+async def _read(primary: Primary) -> Lacking:
+    state, number, facts = primary.state, primary.replica.number, primary.facts
+    await facts.checkpoints.fold_earlier()  # its former members may only be cut off, and still take writes
+    if must_prove := needs_proof(state, number):
+        completeness.require_no_gap(state, number, facts.binding.held, state.losses.unproven[number].snapshot)
+    losses = facts.carbons.losses, facts.sheets.gaps
+    await reclaim(primary)
+    lacking = await _lacking(primary)
+    if must_prove and losses != (facts.carbons.losses, facts.sheets.gaps):
+        raise Incomplete(completeness.DAMAGED)
+    return lacking
 
 
 async def _remove_orphans(primary: Primary, tenant: bytes) -> None:

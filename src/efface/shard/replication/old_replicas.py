@@ -43,7 +43,7 @@ async def _lacks_a_commit(replica: Replica, sheets: Sheets) -> bool:
     state, shard = replica.state, replica.shard
     if not state.bundle.shared:
         return False
-    is_vouched_for = len(shard.trusted) > 1 and not shard.unmerged
+    is_vouched_for = len(shard.trusted) > 1 and not shard.awaits_merge
     try:
         async with asyncio.timeout(LOOK_S if is_vouched_for else None):
             commit = await sheets.last_commit()

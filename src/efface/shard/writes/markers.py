@@ -96,7 +96,7 @@ def as_saved(state: ClusterState, tenant: bytes, item: Item) -> Item:
 def _has_no_absent_copy(primary: Primary) -> bool:
     """Such a copy might be merged later, with a record or a remote record that nothing would then outrank."""
     shard = primary.replica.shard
-    return set(shard.holders) == set(shard.trusted) and not shard.unmerged
+    return set(shard.holders) == set(shard.trusted) and not shard.awaits_merge
 
 
 class _Forgetting:

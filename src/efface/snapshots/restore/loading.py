@@ -91,8 +91,9 @@ class Loader:
             await self._load_moved(number, refill)
         shard, loaded = self._state.shards[number], self._state.snapshots.by_id[refill.snapshot]
         if (older := refills.fallback(self._state, number, loaded)) is not None:
+            now_ms, is_lossless = self._env.wall_ms(), number in self._state.losses.unproven
             again = c.GiveUp(
-                number, shard.epoch, shard.wanted, older, "cluster", shard.members, damage_found_ms=self._env.wall_ms()
+                number, shard.epoch, shard.wanted, older, "cluster", shard.members, "", now_ms, is_lossless
             )
             await self._follower.propose(again, c.Uncompared(number, shard.unmerged))
             raise Unavailable(f"shard {number} begins again, since its snapshot is damaged")

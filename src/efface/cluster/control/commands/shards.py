@@ -47,6 +47,7 @@ class GiveUp(Base):
     copies: tuple[str, ...] = ()  # holders that are up, whose copies are kept and merged
     request: str = ""  # what all tries of the operator's call share
     damage_found_ms: int = 0  # if it follows a refill whose snapshot was damaged: when
+    is_lossless: bool = False  # no operator has accepted a loss, so the shard serves only if it proves whole
 
 
 class Regroup(Base):

@@ -1,0 +1,344 @@
+"""From seven nodes up, a lost shard comes back by itself if no acknowledged write is missing, or else says why."""
+
+import asyncio
+import os
+from contextlib import contextmanager, nullcontext
+from dataclasses import replace
+from unittest.mock import AsyncMock, patch
+
+import pytest
+
+from efface.base.errors import Unavailable
+from efface.base.tasks import insist
+from efface.bundle.facts import binder_of, items_key, sheet_of
+from efface.placement.lost import LEAST_LOST_S
+from efface.shard.facts import carbons, completeness, replay
+from efface.shard.replication.recruiting import RESTART_S
+from efface.snapshots.restore.loading import Loader
+from tests.set_up import need
+from tests.simulation.faults import Faults
+from tests.simulation.mirror_faults import place_away, unsettled
+from tests.simulation.plain import record
+from tests.simulation.redactions import CARD, first_version, redact
+from tests.simulation.schedule import FAULT_PHASE_S, shape_of, simulate
+from tests.simulation.scripted import PATIENCE_S, reach, simulated, within, without_interim_snapshots
+from tests.simulation.settling import RECOVERY_S, settle
+from tests.simulation.test_carbons import begin, copied
+from tests.simulation.test_facts import binders_of, checkpoint, fill_a_sheet
+from tests.simulation.test_following import deletion, note
+from tests.simulation.test_markers import KEEP_S, is_forgotten
+from tests.simulation.test_recovery import LOST, apart
+from tests.simulation.workload import Workload
+
+SCHEDULES = int(os.environ.get("EFFACE_LOST_SHARD_SCHEDULES", "2"))
+SEVEN = {"nodes": 7, "evict_after_s": 5.0}
+LONG_S = 4 * LEAST_LOST_S
+
+
+@pytest.fixture
+def early_checkpoints():
+    with patch("efface.shard.facts.upkeep.TIDY_S", 4.0), patch("efface.cluster.recording.collector.COLLECT_S", 2.0):
+        yield
+
+
+def switch_off(shop, at: int = 0) -> list:
+    """The machines of a shard's replicas."""
+    machines = [shop.world.machines[name] for name in shop.shards[at].members]
+    for machine in machines:
+        machine.kill(power=True)
+    return machines
+
+
+def is_back(shop) -> bool:
+    state = shop.world.etcd.state
+    return bool(state.losses.reloaded_at) and not state.losses.unproven
+
+
+async def says(shop, gap: str) -> bool:
+    return any(gap in problem for problem in (await shop.ask("cluster")).problems)
+
+
+def has_keys(shop, machines) -> bool:
+    return all(machine.name in shop.shards[0].holders for machine in machines)
+
+
+@simulated(**SEVEN)
+async def test_a_lost_shards_erasure_completes_with_no_operator(shop):
+    await begin(shop)
+    await shop.store(record("a", CARD, who="ada"), record("b", "kept"), record("gone", "text"), first_version("r"))
+    await shop.store(note("hers", CARD, "a", "b"), note("his", "summary", "b"))
+    await shop.store(deletion("gone"), deletion("early"))
+    await redact(shop, "r")
+    shop.lose(*(lost := shop.shards[0].holders))
+    erasure = await shop.erase("ada")
+    assert (await shop.status_after(90, erasure)).state == "complete"
+    assert {(name, "revoked") for name in lost} <= await shop.outcomes(erasure)
+    assert [await shop.found(word) for word in (CARD, "text", "kept", "clean")] == [[], [], ["b"], ["r"]]
+    assert await shop.found("summary") == ["his"] and await shop.embedded() >= {"kept", "summary"}
+    assert CARD.encode() not in copied(shop) and not (await shop.ask("cluster")).warnings
+
+
+@simulated(nodes=7)
+async def test_a_shard_is_left_alone_for_as_long_as_a_restart_may_take(shop):
+    await begin(shop)
+    switch_off(shop)
+    await asyncio.sleep(RESTART_S - 5)
+    assert not shop.world.etcd.state.losses.reloaded_at
+    assert await within(30, lambda: shop.has_text("early", "text"))
+    assert await shop.is_stored(record("new", "text"))
+
+
+@pytest.mark.parametrize("at", [0, 1])
+@simulated(shards=2, **SEVEN)
+async def test_a_tenant_that_has_spread_since_the_snapshot_loses_nothing(shop, at):
+    names = sorted(f"r{number}" for number in range(40))
+    await shop.store(*(record(name, "first") for name in names))
+    await shop.snapshot()
+    await shop.spread(2)
+    await shop.store(*(record(name, "second") for name in names[:20]), deletion(names[-1]))
+    shop.lose(*shop.shards[at].members)
+    erasure = await shop.erase(f"of {names[-2]}")
+    await shop.certificate(erasure)
+    assert is_back(shop)
+    assert (await shop.found("second"), await shop.found("first")) == (names[:20], names[20:-2])
+
+
+@simulated(**SEVEN)
+async def test_replicas_that_are_only_cut_off_lose_no_write_and_bring_nobody_back(shop):
+    await begin(shop)
+    await shop.store(record("a", CARD, who="ada"))
+    world, cut_off = shop.world, set(shop.shards[0].members)
+    shop = shop.through(min(world.machines.keys() - cut_off))
+    with Faults(shop.clients).cut(lambda sender, to: (sender.node in cut_off) != (to.node in cut_off)):
+        await shop.erase("ada")
+        assert await within(60, lambda: is_back(shop), 0.01)
+    await shop.store(record("later", "text"))
+    await shop.settle()
+    assert (await shop.found("text"), await shop.found(CARD)) == (["early", "later"], [])
+
+
+async def damage_a_carbon(shop):
+    [(number, binder)] = binders_of(shop)
+    for key in need(binder.carbons, "a carbon"):
+        shop.bundle.objects[sheet_of(number, items_key(key))] = b"damaged"
+
+
+async def lose_a_sheet(shop):
+    [(number, binder)] = binders_of(shop)
+    del shop.bundle.objects[sheet_of(number, next(iter(need(binder.sheets, "a sheet"))))]
+
+
+async def lose_the_binder(shop):
+    del shop.bundle.objects[binder_of(0)]
+
+
+async def lose_the_snapshots(shop):
+    for name in [name for name in shop.archive.objects if name.startswith("content-")]:
+        del shop.archive.objects[name]
+
+
+DAMAGE = {
+    "carbon": (damage_a_carbon, completeness.DAMAGED),
+    "sheet": (lose_a_sheet, completeness.DAMAGED),
+    "binder": (lose_the_binder, completeness.NO_BINDER),
+    "snapshot": (lose_the_snapshots, completeness.NO_SNAPSHOT),
+}
+
+
+async def write_around_a_snapshot(shop):
+    """Afterwards only the snapshot has the first record, and only a carbon the second."""
+    await begin(shop)
+    await checkpoint(shop)
+    await shop.snapshot()
+    await reach("the copies to build on it", lambda: b"early" not in copied(shop))
+    await fill_a_sheet(shop)
+    await shop.store(record("late", "text"))
+    await checkpoint(shop)
+
+
+@contextmanager
+def after_the_first_look(harm):
+    async def refill(loader, number, refill):
+        await (harms.pop()() if harms else asyncio.sleep(0))
+        await really_refill(loader, number, refill)
+
+    really_refill, harms = Loader.refill, [harm]
+    with patch.object(Loader, "refill", refill):
+        yield
+
+
+@pytest.mark.parametrize(
+    ("what", "is_late", "then"),
+    [
+        *((what, True, "a replica returns") for what in DAMAGE),
+        *((what, False, "the operator gives it up") for what in DAMAGE),
+        ("carbon", False, "a replica returns"),
+        ("carbon", True, "the operator gives it up"),
+    ],
+)
+@pytest.mark.usefixtures("early_checkpoints")
+@simulated(**SEVEN)
+async def test_a_shard_that_may_lack_a_write_waits_and_keeps_its_keys(shop, what, is_late, then):
+    await write_around_a_snapshot(shop)
+    (harm, gap), machines = DAMAGE[what], switch_off(shop)
+    with after_the_first_look(lambda: harm(shop)) if is_late else nullcontext(await harm(shop)):
+        assert await within(LONG_S, lambda: says(shop, gap)), (await shop.ask("cluster")).problems
+    await asyncio.sleep(LEAST_LOST_S)
+    assert has_keys(shop, machines) and not await shop.is_stored(record("new", "text"))
+    assert not await within(1, lambda: shop.once("get_record", id="early"))
+    assert bool(shop.world.etcd.state.losses.reloaded_at) == (is_late or what == "snapshot")
+    if then == "a replica returns":
+        machines[-1].start()
+        assert await within(60, lambda: shop.has_text("early", "text")) and await shop.has_text("late", "text")
+    else:
+        await shop.give_up_first_shard()
+    await shop.store(record("new", "text"))
+    assert await within(10, lambda: is_silent_about(shop, gap))
+
+
+async def is_silent_about(shop, gap: str) -> bool:
+    return not await says(shop, gap)
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@simulated(bundle_mirrors="/mirror", **SEVEN)
+async def test_a_write_that_only_a_mirror_has_is_waited_for(shop, is_late):
+    await begin(shop)
+    await (world := shop.world).until(lambda: unsettled(world), PATIENCE_S)
+    with place_away(world, shop.bundle.place):
+        await shop.store(record("late", "text"))
+        switch_off(shop)
+    if is_late:
+        await reach("a give-up", lambda: world.etcd.state.losses.unproven, 0.001)
+    with place_away(world, "/mirror"):
+        assert await within(LONG_S, lambda: says(shop, completeness.NO_ENTRIES))
+        assert not await within(LONG_S, lambda: shop.once("get_record", id="early"))
+    assert await within(PATIENCE_S, lambda: shop.has_text("late", "text"))
+
+
+@without_interim_snapshots()
+@patch.object(carbons, "SMALL_SHARD_ITEMS", 0)
+@simulated(**SEVEN)
+async def test_writes_from_before_the_copies_began_are_waited_for(shop):
+    with patch("efface.shard.facts.carbons.archive_for", lambda _: ""):
+        await shop.store(record("early", "text"))
+    await shop.store(record("late", "text"))
+    machines = switch_off(shop)
+    assert await within(LONG_S, lambda: says(shop, completeness.NO_SNAPSHOT))
+    assert has_keys(shop, machines) and not shop.world.etcd.state.losses.reloaded_at
+
+
+@simulated(**SEVEN)
+async def test_a_shard_that_has_made_no_copies_waits(shop):
+    with patch("efface.shard.facts.carbons.archive_for", lambda _: ""):
+        await begin(shop)
+        await shop.store(record("late", "text"))
+        switch_off(shop)
+    assert await within(LONG_S, lambda: says(shop, completeness.NO_COPIES))
+
+
+@pytest.mark.usefixtures("early_checkpoints")
+@simulated(**SEVEN)
+async def test_a_replica_that_returns_with_an_empty_disk_proves_nothing(shop):
+    await write_around_a_snapshot(shop)
+    machines = switch_off(shop)
+    with after_the_first_look(lambda: damage_a_carbon(shop)):
+        await reach("the gap", lambda: says(shop, completeness.DAMAGED))
+    machines[0].swap_disk(None)
+    machines[0].start()
+    assert not await within(LONG_S, lambda: shop.once("get_record", id="early"))
+    machines[1].start()
+    assert await within(60, lambda: shop.has_text("late", "text"))
+
+
+@pytest.mark.usefixtures("early_checkpoints")
+@simulated(**SEVEN)
+async def test_a_replica_that_returns_needs_no_snapshot_whose_place_hangs(shop):
+    await write_around_a_snapshot(shop)
+    machines = switch_off(shop)
+    with after_the_first_look(asyncio.Event().wait):
+        await reach("a give-up", lambda: shop.world.etcd.state.losses.unproven)
+        with patch.object(Loader, "refill", AsyncMock()):
+            machines[0].start()
+            assert await within(30, lambda: shop.has_text("late", "text")) and await shop.has_text("early", "text")
+
+
+@simulated(nodes=9, evict_after_s=5.0)
+async def test_a_second_loss_during_the_load_loses_nothing(shop):
+    await begin(shop)
+    await shop.store(record("late", "text"))
+    shop.lose(*shop.shards[0].members)
+    await reach("a give-up", lambda: shop.world.etcd.state.losses.unproven, 0.001)
+    shop.lose(shop.shards[0].primary)
+    assert await within(PATIENCE_S, lambda: shop.has_text("late", "text")) and await shop.has_text("early", "text")
+
+
+@simulated(nodes=11, evict_after_s=5.0)
+async def test_a_shard_needs_no_second_give_up_if_its_new_primary_is_lost_before_its_first_merge(shop):
+    await shop.store(record("a", "text"))
+    await shop.snapshot()
+    shop.lose(*shop.shards[0].members)
+    with patch.object(replay, "reclaim", side_effect=Unavailable("not yet")) as reclaim:
+        await shop.give_up_first_shard()
+        await reach("the refill to end", lambda: reclaim.called)
+        shop.lose(shop.shards[0].primary)
+    assert await within(60, lambda: shop.once("get_record", id="a"), 5), (await shop.ask("cluster")).problems
+
+
+@patch("efface.base.config.voters.MOST_VOTERS", 3)
+@simulated(nodes=7, voters=3)
+async def test_a_shard_serves_without_its_third_node_after_the_other_two_have_left_a_fork(shop):
+    await shop.store(record("a", "text"))
+    with Faults(shop.clients).cut(apart(LOST)):  # these two voters log the first snapshot, and the rest do not hear
+        await reach("a new era", lambda: shop.world.machines["n4"].era.number)
+        await reach("a start in it", lambda: not {"n4", "n5"} <= set(shop.world.etcd.state.awaited))
+        shop.lose("n3")
+    assert await within(300, lambda: shop.once("get_record", id="a"), 5)
+
+
+@simulated(deleted_keep_s=KEEP_S, **SEVEN)
+async def test_markers_are_forgotten_again_once_the_old_replicas_are_revoked(shop):
+    await shop.store(record("early", "text"))
+    shop.lose(*shop.shards[0].members)
+    await shop.store(deletion("early"))
+    assert await within(PATIENCE_S, lambda: is_forgotten(shop, "early"))
+
+
+async def lose_a_shard_under_faults(clients):
+    """Its nodes never return, or return at some point of its load."""
+    world, workload = clients.world, Workload(clients)
+    faults, rng = Faults(clients), world.random
+    for _ in range(2):
+        await insist(workload.add_tenant)
+
+    async def lose():
+        await asyncio.sleep(rng.uniform(1, FAULT_PHASE_S))
+        await world.until(lambda: is_exposed(world.etcd.state), PATIENCE_S)
+        machines = [world.machines[name] for name in rng.choice(world.etcd.state.shards).members[:3]]
+        await asyncio.gather(*map(stay_off, machines))
+
+    async def stay_off(machine):
+        if rng.random() < 0.7:
+            machine.gone, machine.holds = True, machine.holds + 1
+            machine.kill(power=True)
+        else:
+            async with faults.down(machine):
+                await asyncio.sleep(LEAST_LOST_S + rng.uniform(3, 9))
+
+    await asyncio.gather(workload.run(3 * FAULT_PHASE_S), faults.run(3 * FAULT_PHASE_S), lose())
+    await workload.finish()
+    await settle(clients, workload.recipes, RECOVERY_S)
+    clients.counts["given_up"] += len(world.etcd.state.losses.reloaded_at)
+
+
+def is_exposed(state) -> str | None:
+    snapshots = state.snapshots
+    is_covered = len(snapshots.carbon_bases) == len(state.shards) and snapshots.newest_current >= snapshots.least_base
+    return None if is_covered and not state.undealt() else "the first snapshot or some key shares are awaited"
+
+
+@pytest.mark.parametrize("seed", range(SCHEDULES))
+@patch.object(Faults, "only", ("kill", "kill_process", "pause_process", "flaky_network", "flaky_archive", "skew_clock"))
+def test_every_promise_is_kept_with_no_operator_when_a_shard_is_lost_under_load(seed):
+    shape = replace(shape_of(seed), nodes=(7, 9)[seed % 2], encrypt=True, evict_after_s=5.0)
+    assert simulate(seed, lose_a_shard_under_faults, shape).failure is None
