@@ -3,11 +3,15 @@
 import hashlib
 import random
 
+from msgspec.structs import fields
+
 from efface.base.disk import Disk
 from efface.base.items import Body, Chunk, Head, Item, Kind
 from efface.engine.lineage.encoding import encode
 from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.frame_columns import FrameColumns
 from efface.engine.storage.index_frames import IndexFrame
+from efface.engine.storage.manifest import Listing
 from efface.engine.storage.segment_store import SegmentStore, Stored
 from efface.engine.storage.survey import Framed
 
@@ -43,8 +47,11 @@ def purged(item: Item) -> Item:
     return Item(Head(head.key, head.kind, head.seqno + 1, head.version, head.number, purged=True), None)
 
 
-def reopen(disk: Disk, cipher: Cipher = PLAIN) -> tuple[SegmentStore, dict[bytes, Item]]:
-    segment_store = SegmentStore(disk, FOLDER, cipher)
+Reopened = tuple[SegmentStore, dict[bytes, Item]]
+
+
+def reopen(disk: Disk, cipher: Cipher = PLAIN, listing: Listing | None = None) -> Reopened:
+    segment_store = SegmentStore(disk, FOLDER, cipher, listing=listing)
     loaded = [item for item, _ in segment_store.load()]
     items = {item.head.key: item for item in loaded}
     assert len(items) == len(loaded)
@@ -64,17 +71,28 @@ def frames_of(items: list[Item]) -> list[IndexFrame | None]:
     return [frame_of(item.head) if item.body and item.body.chunks else None for item in items]
 
 
+def each_frame(columns: FrameColumns) -> list[IndexFrame]:
+    def column(name: str, kind: type) -> list:
+        if kind is int:
+            return columns.numbers(name).tolist()
+        some = dict(columns.each(name))
+        assert b"".join(some.values()) == columns.joined(name)
+        return [some.get(at, b"") for at in range(len(columns))]
+
+    return list(map(IndexFrame, *(column(field.name, field.type) for field in fields(IndexFrame))))
+
+
 def steps_of(store: SegmentStore, disk: Disk) -> list[Stored | Framed]:
     return [
         step
         for segment in store.loader.begin()
-        for step in store.loader.load_segment(segment, segment.read_front(disk))
+        for step in store.loader.load_segment(segment, store.loader.survey(segment, store.loader.read_front(segment)))
     ]
 
 
-def reopen_quickly(disk: Disk, cipher: Cipher = PLAIN) -> tuple[SegmentStore, dict[bytes, Item]]:
+def reopen_quickly(disk: Disk, cipher: Cipher = PLAIN, listing: Listing | None = None) -> Reopened:
     """As `reopen`, with the heads that the index frames give."""
-    store, items = SegmentStore(disk, FOLDER, cipher), []
+    store, items = SegmentStore(disk, FOLDER, cipher, listing=listing), []
     for step in steps_of(store, disk):
         is_framed = isinstance(step, Framed)
         items += [Item(head, store.get(head.key).body) for head in step.heads.each()] if is_framed else [step[0]]

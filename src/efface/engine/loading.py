@@ -6,28 +6,30 @@ Threads only read ahead and run the kernel. journal/index-frames.md has where th
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Iterable, Iterator
 from contextlib import aclosing
 from functools import partial
 
 import numpy as np
 
-from efface.base.disk import Disk
 from efface.base.items import Kind
 from efface.base.tasks import paced
 from efface.engine.cost import STEP_US
-from efface.engine.heads import Rows, distinct
+from efface.engine.heads import Rows
 from efface.engine.index.batch import Fine
+from efface.engine.index.postings import HUGE_ROWS
 from efface.engine.slice import STEP_ITEMS, Slice, cost_us
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.index_frames import NO_TRAINING, wants_index_frame
-from efface.engine.storage.segment import Segment
-from efface.engine.storage.survey import Framed
+from efface.engine.storage.layout import SLOT_BYTES
+from efface.engine.storage.segment import Front, Segment
+from efface.engine.storage.survey import FRAMED_CHUNKS_A_STEP, Framed, Survey, frames_in
 from efface.engine.unconfirmed import Stored
 
 LEAST_SURVEYED_SLOTS = 32  # the records of a smaller segment are parsed sooner than its arrays are set up
+_MOST_KEPT_BYTES = 32 << 20  # of fronts, between the census and the load. The rest are read twice
 _READ_AHEAD = 4  # segments
-_READ_ON_A_THREAD_BYTES = 256 << 10
+_READ_ON_A_THREAD_SLOTS = 2048
 
 
 async def load(slice_: Slice, is_doubted: bool = False) -> None:
@@ -71,14 +73,14 @@ async def read_content(slice_: Slice) -> None:
     store, index, env = slice_.segment_store, slice_.index, slice_.context.env
 
     async def check(segment: Segment) -> None:
-        async with aclosing(store.parcels(segment)) as parcels:
+        async with aclosing(store.parcels(segment, with_frames=False)) as parcels:
             async for parcel in parcels:
                 slice_.require_open()
                 env.metrics["efface_start_checked_bytes_total"] += parcel.nbytes
                 if index.has_spare_memory:
                     heads = parcel.heads()
                     keys = slice_.unconfirmed.masked(heads.keys)
-                    index.cache(keys, heads.fields["chunks"], partial(Fine.of_blocks, parcel.blocks))
+                    index.cache(keys, heads.fields["chunks"], partial(Fine.of_blocks, parcel.blocks()))
 
     with slice_.closing_on_failure():
         while store.unchecked and not slice_.closed:
@@ -99,20 +101,24 @@ class _Loading:
         self._slice, self._loader, self._index = slice_, slice_.segment_store.loader, slice_.index
         self._disk, self._metrics = slice_.context.env.disk, slice_.context.env.metrics
         self._read: list[Stored] = []  # and not yet entered
-        self._cost_us = 0
+        self._framed: list[Framed] = []  # likewise
+        self._cost_us, self._most_effort = 0, FRAMED_CHUNKS_A_STEP
+        self._kept: dict[Segment, Front] = {}  # from the census
         self._with_old_meta: list[bytes] = []
 
     async def run(self, is_doubted: bool) -> None:
-        index, segments = self._index, self._loader.begin()
+        index, segments = self._index, self._loader.begin(is_doubted)
         surveyed = [
             each for each in segments if each.index_room and each.slots >= LEAST_SURVEYED_SLOTS and not is_doubted
         ]
         listed = await self._take_census(surveyed) if surveyed else {}
         building: asyncio.Future[bool] | None = None  # training takes a thread, and reading need not wait for it
-        async with aclosing(_fronts(self._disk, surveyed)) as fronts:
+        async with aclosing(self._fronts([each for each in surveyed if each not in self._kept])) as fronts:
             for done, segment in enumerate(segments, 1):
-                front = await anext(fronts) if segment in listed else b""
-                for _ in () if self._slice.closed else self._steps(segment, front, done == len(segments)):
+                is_read_again = segment in listed and segment not in self._kept
+                front = await anext(fronts) if is_read_again else self._kept.pop(segment, None)
+                survey = front and self._loader.survey(segment, front)
+                for _ in () if self._slice.closed else self._steps(segment, survey, done == len(segments)):
                     if (building is None or building.done()) and index.due:
                         if building:
                             building.result()
@@ -131,30 +137,46 @@ class _Loading:
             if trainings <= index.trainings:
                 segment.listed_by, segment.listed_slots = index.trainings, slots
 
-    def _steps(self, segment: Segment, front: bytes, is_last: bool) -> Iterator[None]:
+    def _steps(self, segment: Segment, survey: Survey | None, is_last: bool) -> Iterator[None]:
         """Each step's items meet the door and enter in one turn of the loop."""
-        for found in self._loader.load_segment(segment, front):
-            if isinstance(found, Framed):
-                left = self._enter_framed(found)
-                yield
-            for stored in self._loader.load_content(left) if isinstance(found, Framed) else [found]:
-                self._read.append(stored)
-                self._cost_us += cost_us(stored[0])
-                if self._cost_us >= 4 * STEP_US:
-                    self._enter_read()
-                    yield
+        for found in self._loader.load_segment(segment, survey):
+            if not isinstance(found, Framed):
+                yield from self._take_read([found])
+                continue
+            if sum(each.effort for each in [*self._framed, found]) > self._most_effort:
+                yield from self._take_framed()
+            self._framed.append(found)
+        if is_last:
+            yield from self._take_framed()
         if is_last and self._read:
             self._enter_read()
             yield
+
+    def _take_framed(self) -> Iterator[None]:
+        """Small segments share a step, since most of what one costs is by the call."""
+        if parts := self._framed:
+            self._framed = []
+            left = self._enter_framed(Framed.joined(parts))
+            yield
+            yield from self._take_read(self._loader.load_content(left))
+
+    def _take_read(self, read: Iterable[Stored]) -> Iterator[None]:
+        for stored in read:
+            self._read.append(stored)
+            self._cost_us += cost_us(stored[0])
+            if self._cost_us >= 4 * STEP_US:
+                self._enter_read()
+                yield
 
     def _enter_framed(self, framed: Framed) -> list[bytes]:
         """Returns the keys of those whose content is needed after all."""
         slice_, passing = self._slice, self._slice.passing(framed.heads, framed.frames)
         slice_.enter_framed(framed.only(passing))
         self._metrics['efface_start_items_total{from="index_frame"}'] += int(np.count_nonzero(passing))
-        left = [framed.frames[at] for at in np.flatnonzero(~passing).tolist()]
-        self._loader.note_unframed([frame.key for frame in left if frame.parser != slice_.parser], is_stale=True)
-        return [frame.key for frame in left]
+        keys = framed.heads.keys
+        self._loader.note_unframed(keys[framed.frames.numbers("parser") != slice_.parser].tolist(), is_stale=True)
+        left: list[bytes] = keys[~passing].tolist()
+        return left
 
     def _enter_read(self) -> None:
         stored, self._read, self._cost_us = self._read, [], 0
@@ -191,39 +213,43 @@ class _Loading:
         """
         census: dict[int, Rows] = {}
         listed, items, rows, dim = {segment: (set[int](), 0) for segment in segments}, 0, 0, 0
-        async with aclosing(_fronts(self._disk, segments)) as fronts:
+        kept_bytes = 0
+        async with aclosing(self._fronts(segments)) as fronts:
             for segment in segments:
-                survey = self._loader.survey(segment, await anext(fronts))
-                if survey is None or not len(framed := survey.is_framed.nonzero()[0]):
+                front = await anext(fronts)
+                if (kept_bytes := kept_bytes + len(front.table) + len(front.room)) <= _MOST_KEPT_BYTES:
+                    self._kept[segment] = front
+                region, newest = frames_in(self._slice.context.cipher, segment, front)
+                items += len(region)
+                if not self._slice.are_current(newest).any():
                     continue
-                items += len(framed)
-                if not (newest := survey.region(framed[-1:]).frames()[0]) or not self._slice.are_current([newest]):
-                    continue
-                numbers, dim = survey.region(framed).list_numbers(), newest.dim
+                numbers, dim = region.list_numbers(), int(newest.numbers("dim")[0])
                 rows += len(numbers.lists)
-                trainings = set(distinct(numbers.trainings).tolist()) - {NO_TRAINING}
-                listed[segment] = trainings, round(len(survey.slots) * np.mean(numbers.trainings != NO_TRAINING))
+                changes = np.flatnonzero(numbers.trainings[1:] != numbers.trainings[:-1])
+                trainings = {int(numbers.trainings[-1]), *numbers.trainings[changes].tolist()} - {NO_TRAINING}
+                share = np.count_nonzero(numbers.trainings) / len(numbers.trainings)
+                listed[segment] = trainings, round(len(front.table) // SLOT_BYTES * share)
                 for training in trainings:
                     before = census.get(training, np.zeros(0, np.intp))
                     census[training] = np.bincount(numbers.lists[numbers.trainings == training], minlength=len(before))
                     census[training][: len(before)] += before
         self._slice.catalog.heads.reserve(items)
+        self._most_effort *= 2 if rows >= HUGE_ROWS else 1  # each step makes a run, which then needs no merge
         if census:
             await self._index.begin_restoring(census, max(1, rows / items), dim)
         return listed
 
-
-async def _fronts(disk: Disk, segments: list[Segment]) -> AsyncGenerator[bytes, None]:
-    large = deque(segment for segment in segments if segment.content_start > _READ_ON_A_THREAD_BYTES)
-    reads: dict[Segment, asyncio.Future[bytes]] = {}
-    try:
-        for segment in segments:
-            while large and len(reads) < _READ_AHEAD:
-                later = large.popleft()
-                reads[later] = asyncio.ensure_future(disk.run(partial(later.read_front, disk)))
-            await asyncio.sleep(0)
-            yield await reads.pop(segment) if segment in reads else segment.read_front(disk)
-    finally:
-        for unused in reads.values():
-            if not unused.cancel() and not unused.cancelled():
-                unused.exception()
+    async def _fronts(self, segments: list[Segment]) -> AsyncGenerator[Front, None]:
+        loader, reads = self._loader, dict[Segment, asyncio.Future[Front]]()
+        large = deque(segment for segment in segments if segment.slots > _READ_ON_A_THREAD_SLOTS)
+        try:
+            for segment in segments:
+                while large and len(reads) < _READ_AHEAD:
+                    later = large.popleft()
+                    reads[later] = asyncio.ensure_future(self._disk.run(partial(loader.read_front, later)))
+                await asyncio.sleep(0)
+                yield await reads.pop(segment) if segment in reads else loader.read_front(segment)
+        finally:
+            for unused in reads.values():
+                if not unused.cancel() and not unused.cancelled():
+                    unused.exception()

@@ -10,11 +10,10 @@ from zlib import crc32
 
 import numpy as np
 
-from efface.engine.heads import spans
 from efface.engine.index.arena import LINE
 from efface.engine.index.calibration import Rule
-from efface.engine.index.heap import STEP_BYTES, Blocks
-from efface.engine.index.kernel import Array
+from efface.engine.index.heap import Blocks
+from efface.engine.index.kernel import Array, Pointer, lib, u16, u32
 from efface.engine.index.lanes import LANES, Code, lanes_at, masks_of
 from efface.engine.index.lists import Centroids, Layout, Lists
 from efface.engine.index.rows import MOST_ROWS
@@ -23,7 +22,7 @@ from efface.engine.storage.index_frames import NO_TRAINING
 
 _PART_SHIFT, _COUNT_SHIFT, _MOST_PARTS = 28, 16, 16
 _RULE = struct.Struct("<I4fI2Hf")
-_LEAST_ROWS_A_LIST = 8  # With fewer, their means are worse centroids than a training would give.
+LEAST_ROWS_A_LIST = 8  # With fewer, their means are worse centroids than a training would give.
 
 
 def training_of(part: int, lists: Lists) -> int:
@@ -44,17 +43,25 @@ def stored_rule(training: int, packed: Iterable[bytes]) -> Rule | None:
     return next((Rule(*fields) for its_training, *fields in found if its_training == training), None)
 
 
-def _lists_in(training: int) -> int:
+def lists_in(training: int) -> int:
     return training % (1 << _PART_SHIFT) // (1 << _COUNT_SHIFT) * LANES
+
+
+def part_of(training: int) -> int:
+    return training >> _PART_SHIFT
+
+
+def planned_rows(training: int, code: Code) -> int:
+    return bisect_left(range(MOST_ROWS), lists_in(training), key=lambda rows: lists_for(rows, code))
 
 
 def worth_restoring(census: Mapping[int, Array]) -> dict[int, int]:
     """For each part, the training that placed most rows. Numbers of an earlier one remain until they are replaced."""
     rows = {training: int(sizes.sum()) for training, sizes in census.items()}
     return {
-        training >> _PART_SHIFT: training
+        part_of(training): training
         for training in sorted(rows, key=rows.__getitem__)
-        if 0 < _LEAST_ROWS_A_LIST * _lists_in(training) <= rows[training] <= MOST_ROWS
+        if 0 < LEAST_ROWS_A_LIST * lists_in(training) <= rows[training] <= MOST_ROWS
     }
 
 
@@ -65,32 +72,25 @@ class Restoring:
     """
 
     def __init__(self, blocks: Blocks, code: Code, training: int, sizes: Array) -> None:
-        self._blocks, self.code, self.training, self._count = blocks, code, training, _lists_in(training)
+        self._blocks, self.code, self.training, self._count = blocks, code, training, lists_in(training)
         self._room = np.pad(sizes, (0, max(0, self._count + 1 - len(sizes))))[: self._count + 1]
         self._starts = np.append(0, np.cumsum(-(-self._room // LANES)))
         self._sizes = np.zeros_like(self._room)
+        self._cursors = (LANES * self._starts[:-1]).astype(np.uint32)
         self.expected_rows = int(self._room.sum())
         self._at = blocks.take(int(self._starts[-1]) * code.lines * LINE)
 
-    @property
-    def planned_rows(self) -> int:
-        return bisect_left(range(MOST_ROWS), self._count, key=lambda rows: lists_for(rows, self.code))
-
-    def has_room(self, homes: Array) -> bool:
+    def reserve(self, homes: Array) -> bool:
+        """Room for rows that `scatter` is given next. False if there is none."""
         coming = np.bincount(homes, minlength=len(self._room))
-        return len(coming) == len(self._room) and bool((self._sizes + coming <= self._room).all())
-
-    def scatter(self, codes: bytes, numbers: Array, homes: Array) -> None:
-        code, lanes = self.code, int(self._starts[-1]) * LANES
-        order, coming = homes.argsort(kind="stable"), np.bincount(homes, minlength=len(self._room))
-        places = np.empty(len(homes), np.intp)
-        places[order] = spans(LANES * self._starts[:-1] + self._sizes, coming)
-        tagged = np.frombuffer(codes, np.uint32).copy()
-        tagged[:: code.lines] |= numbers << 8
-        whole = np.dtype((np.void, 4 * code.lines))
-        self._blocks.arena.array(self._at, lanes, whole)[places] = tagged.view(whole)
-        tagged.fill(0)
+        if len(coming) > len(self._room) or (self._sizes + coming > self._room).any():
+            return False
         self._sizes += coming
+        return True
+
+    def scatter(self, codes: bytes | bytearray, numbers: Pointer, homes: Array) -> None:
+        slab = u32(self._blocks.arena.array(self._at, int(self._starts[-1]) * LANES * self.code.lines, np.uint32))
+        lib.scatter_codes(slab, u32(self._cursors), u16(homes), numbers, len(homes), u32(codes), self.code.lines)
         self.expected_rows -= len(homes)
 
     def lists(self) -> Lists | None:
@@ -99,11 +99,8 @@ class Restoring:
             self._blocks.free(self._at)
             return None
         code = self.code
-        count, step = int(self._starts[-1]), max(1, STEP_BYTES // 8 // (code.lines * LINE))
-        words = self._blocks.arena.array(self._at, count * code.lines * LANES, np.uint32).reshape(count, -1)
-        for first in range(0, count, step):
-            some = words[first : first + step]
-            some[:] = some.reshape(-1, LANES, code.lines).transpose(0, 2, 1).reshape(some.shape)
+        count = int(self._starts[-1])
+        lib.arrange_blocks(self._blocks.arena.base + self._at, count, code.dim, code.bits)
         lists, blocks = Lists(self._blocks, Centroids(self._blocks, code, self._count)), np.diff(self._starts)
         lanes, left = lanes_at(self._at, count, code.lines), (self._sizes + LANES * self._starts[:-1]).repeat(blocks)
         masks_of(lanes)[:] = (1 << (left - LANES * np.arange(count)).clip(0, LANES)) - 1

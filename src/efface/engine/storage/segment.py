@@ -3,6 +3,9 @@
 import threading
 from collections.abc import Callable, Iterable, Iterator, Set
 from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
 
 from efface.base.digests import DIGEST_BYTES
 from efface.base.disk import STEP_BYTES, ZEROS, Disk, write_zeros
@@ -12,7 +15,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.frames import Locators, items_in, unpack_frame
 from efface.engine.storage.index_frames import unpack_index_frame
-from efface.engine.storage.layout import EMPTY_SLOT, SHREDDED_SLOT, SLOT, SLOT_BYTES, slot_offset
+from efface.engine.storage.layout import EMPTY_SLOT, SHREDDED_SLOT, SLOT, SLOT_BYTES, SLOT_FIELDS, slot_offset
 from efface.engine.table_rows import Place
 
 Range = tuple[int, int]
@@ -31,10 +34,18 @@ def coalesce(ranges: Iterable[Range]) -> list[Range]:
     return merged
 
 
+class Front(NamedTuple):
+    """What is in use of the bytes before a segment's content."""
+
+    table: bytes
+    room: bytes  # up to the end of the last index frame that those slots name
+    is_whole: bool  # or else the file is cut short
+
+
 class Segment:
     __slots__ = (
         *("capacity", "content_start", "end", "id", "index_end", "listed_by", "live_bytes", "path", "slots"),
-        *("listed_slots", "search_rule", "rewriting", "syncing", "unframed_bytes"),
+        *("listed_slots", "search_rule", "rewriting", "synced_slots", "syncing", "unframed_bytes"),
     )
 
     def __init__(self, folder: str, segment: int, index_room: int = 0) -> None:
@@ -42,6 +53,7 @@ class Segment:
         self.path = f"{folder}/{layout.segment_name(segment)}"
         self.capacity = layout.capacity_of(segment)
         self.slots = 0  # how many are used
+        self.synced_slots: int | None = None  # as its header said at the load, if that was sound
         self.index_end = self.start  # the next index frame goes here, if it fits before the content
         self.end = self.content_start = self.start + index_room
         self.listed_by: Set[int] = frozenset()  # the trainings that its list numbers are of
@@ -77,13 +89,26 @@ class Segment:
     def header(self, cipher: Cipher, synced_slots: int) -> bytes:
         return layout.pack_header(cipher, synced_slots, self.index_room, self.search_rule)
 
-    def read_front(self, disk: Disk) -> bytes:
-        """All that lies before its content."""
-        return disk.read(self.path, 0, self.content_start)
+    def read_front(self, disk: Disk, used: int) -> Front:
+        """With so many slots. It asks for just those bytes, or a cold disk would read ahead into the content."""
+        disk.prefetch(self.path, [(0, size := slot_offset(min(used, self.capacity)))])
+        table = disk.read(self.path, SLOT_BYTES, size - SLOT_BYTES)
+        slots = np.frombuffer(table, SLOT_FIELDS, len(table) // SLOT_BYTES)
+        ends = (slots["offset"] + slots["length"]) * (slots["kind"] == layout.INDEX_FRAME)
+        disk.prefetch(self.path, [(self.start, end := min(int(ends.max(initial=self.start)), self.content_start))])
+        room = disk.read(self.path, self.start, end - self.start) if end > self.start else b""
+        return Front(table, room, len(slots) == used and len(room) == end - self.start)
 
     def live_keys(self, disk: Disk, cipher: Cipher, is_live: Callable[[bytes], bool]) -> Iterator[bytes]:
         table = layout.opened(disk.read(self.path, slot_offset(0), self.slots * SLOT_BYTES), cipher)
         return filter(is_live, (table[at : at + 16] for at in range(0, len(table), SLOT_BYTES)))
+
+    def junk_in(self, disk: Disk, start: int, end: int) -> Iterator[Place]:
+        """Of a range that no slot claims. It is no more than was written, since zeros over a hole would need room."""
+        for at in range(start, end, STEP_BYTES):
+            if not ZEROS.startswith(some := disk.read(self.path, at, min(STEP_BYTES, end - at))):
+                blank = len(some) - len(some.lstrip(b"\0"))
+                yield self.id, 0, 0, at + blank, len(some.rstrip(b"\0")) - blank
 
     def shred_slots(self, disk: Disk, places: Iterable[Place]) -> int:
         """With the index frames that they name. Returns the bytes written, as does `zero`."""
@@ -125,6 +150,14 @@ class Segment:
         return sum(end - start for start, end in ranges)
 
 
+class Tail(NamedTuple):
+    """Where the unsynced end of a segment begins: in its table, its room for index frames, and its content."""
+
+    slot: int
+    index_at: int
+    content_at: int
+
+
 class Recovery:
     """Reads a segment back and tells what a crash can leave from damage.
 
@@ -133,8 +166,11 @@ class Recovery:
     is neither.
     """
 
-    def __init__(self, disk: Disk, cipher: Cipher, segment: Segment, listed_slots: int) -> None:
-        self._disk, self._cipher, self._segment = disk, cipher, segment
+    def __init__(self, disk: Disk, cipher: Cipher, segment: Segment, tail: Tail | None) -> None:
+        """With a `tail`, all before that is somebody else's to judge."""
+        self._disk, self._cipher, self._segment, listed_slots = disk, cipher, segment, segment.slots
+        self._is_whole, self._tail = tail is None, tail or Tail(0, segment.start, segment.start)
+        segment.index_end = self._tail.index_at
         front = disk.read(segment.path, 0, segment.start).ljust(segment.start, b"\0")
         header, self._table = front[:SLOT_BYTES], front[SLOT_BYTES:]
         synced = layout.unpack_header(header, cipher, segment.path)
@@ -158,7 +194,13 @@ class Recovery:
         segment.content_start = min(segment.content_start, segment.end)
         self._index_ranges: list[Range] = []  # of the sound index frames, newest first
         self._gaps: dict[range, Range] = {}  # the slots and the bytes between two frames that slots claim
+        self._is_listed = 0 < listed_slots == segment.slots
         self._seal_old_slots(synced)
+
+    @property
+    def is_synced(self) -> bool:
+        """After `frames`: the manifest has all its slots, and there is no trace of a crash or of damage."""
+        return self._is_listed and self.appendable
 
     def _seal_old_slots(self, synced: int | None) -> None:
         """Takes a segment of version 1 to version 2, where it lies.
@@ -170,16 +212,16 @@ class Recovery:
             if synced is not None:
                 self._disk.write(self._segment.path, 0, self._segment.header(self._cipher, synced))
             self._disk.write(self._segment.path, slot_offset(0), sealed)
-            self._table = sealed + self._table[used:]
+            self._table, self._is_listed = sealed + self._table[used:], False
 
     def frames(self) -> Iterator[tuple[bytes, Place, tuple[Item, Locators] | None]]:
         """Each frame's key, place and content, newest first. A frame without content still outranks older ones."""
-        segment, table = self._segment, self._table
+        segment, table, tail = self._segment, self._table, self._tail
         claimed_from = self._size
         next_slot = segment.slots  # the first that has been accounted for
         claimant = segment.slots  # the slot of the frame at `claimed_from`
         unclaimed: list[int] = []
-        for slot in reversed(range(segment.slots)):
+        for slot in reversed(range(tail.slot, segment.slots)):
             at = slot * SLOT_BYTES
             _, _, _, seqno, offset, length, subjects, kind, flags = SLOT.unpack_from(table, at)
             own = layout.slots_needed(subjects)
@@ -189,7 +231,7 @@ class Recovery:
             if (
                 kind >= layout.INDEX_FRAME
                 or not layout.is_sound(table[at : at + SLOT_BYTES])
-                or not (flags & layout.IN_SLOT or segment.start <= offset < offset + length <= claimed_from)
+                or not (flags & layout.IN_SLOT or tail.content_at <= offset < offset + length <= claimed_from)
                 or slot + count > next_slot
             ):
                 unclaimed.append(slot)
@@ -215,10 +257,13 @@ class Recovery:
                 self._check_index_frame(slot + own, key, seqno)
             yield key, (segment.id, slot, count, offset, length), content
         self._gaps[range(claimant)] = min(segment.content_start, claimed_from), claimed_from
+        if not self._is_whole:
+            self._check_gap(tail.content_at, claimed_from)
+            claimed_from = segment.content_start
         for start, end in self._index_ranges:
             self._check_gap(end, claimed_from)
             claimed_from = start
-        self._check_gap(segment.start, claimed_from)
+        self._check_gap(tail.index_at, claimed_from)
         self._check_slots(unclaimed)
 
     def _check_index_frame(self, slot: int, key: bytes, seqno: int) -> None:
@@ -226,7 +271,8 @@ class Recovery:
         segment, raw = self._segment, self._table[slot * SLOT_BYTES : (slot + 1) * SLOT_BYTES]
         limit = self._index_ranges[-1][0] if self._index_ranges else segment.content_start
         for start, end in layout.index_ranges(raw):
-            packed = self._disk.read(segment.path, start, end - start) if segment.start <= start < end <= limit else b""
+            is_in_place = self._tail.index_at <= start < end <= limit
+            packed = self._disk.read(segment.path, start, end - start) if is_in_place else b""
             frame = unpack_index_frame(packed, SLOT.unpack_from(raw)[2], self._cipher)
             if frame and (frame.key, frame.seqno) == (key, seqno):
                 self._index_ranges.append((start, end))
@@ -265,11 +311,7 @@ class Recovery:
         self.has_lost_slots = bool(illegible)
 
     def _check_gap(self, start: int, end: int) -> None:
-        """Junk is no more than was written, since zeros over a hole would need free space."""
-        for at in range(start, end, STEP_BYTES):
-            if not ZEROS.startswith(some := self._disk.read(self._segment.path, at, min(STEP_BYTES, end - at))):
-                blank = len(some) - len(some.lstrip(b"\0"))
-                self.junk.append((self._segment.id, 0, 0, at + blank, len(some.rstrip(b"\0")) - blank))
+        self.junk += self._segment.junk_in(self._disk, start, end)
 
     def _check_slots(self, unclaimed: list[int]) -> None:
         torn, illegible = [], set()
