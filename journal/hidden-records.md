@@ -40,3 +40,26 @@ the purge and the verifiers are unchanged.
 
 A child cites the lineage that its parent had when it was read. So a subject that the parent gains later does not reach
 it. Rewriting every descendant at such a post would be unbounded work.
+
+## Costs
+
+`python benchmarks/answers.py`, with three nodes and the client on four cores of a crowded machine, and vectors of 16
+dimensions. The calls take turns, one at a time, and each post has four parents. These are the medians of three rounds of 100, in ms.
+
+| Call | A million records on four shards | 50,000 tenants of one shard |
+| --- | --- | --- |
+| A post with no subject | 11.1, 11.9, 10.5 | 9.0, 8.9, 5.7 |
+| With an asker who is new | 17.0, 18.7, 15.0 | 10.1, 9.9, 6.3 |
+| The same by `post_answer` | 17.0, 18.1, 16.2 | 10.2, 10.7, 6.8 |
+| With one who has asked before | 10.7, 11.8, 10.1 | |
+| A personal record | 9.3, 10.2, 8.7 | 9.7, 9.9, 6.4 |
+| An impersonal one | 9.3, 10.2, 8.7 | 9.9, 10.0, 6.4 |
+
+The worst p99 of a post with a subject was 82 ms and 113 ms, against 35 and 66 with none. In the spread tenant, three new
+askers in four cost a commit on their own shard first. An import of 10,000 rows took 2.1 to 2.3 s with `--impersonal`, and 2.3 to 2.6 s without.
+
+## Checks
+
+A third of the random schedules post answers under faults and through restores (`tests/simulation/answers.py`). One guess
+was wrong, and a scripted test showed it: the replay took only an artifact's last fact of subjects. But a post after her
+erasure no longer lists her, so the version from before she was named came back. The replay now unites all of them.

@@ -28,3 +28,5 @@ stored, and so replace the artifact.
 
 A build whose artifact lacks one of its kept keys reads its parents' records once more, with one call to each of their
 shards, and stops at the first parent that leaves no key shared. Other builds read nothing more.
+In `python benchmarks/answers.py`, rebuilding a summary of 199 records on four shards took 9.4, 11.6 and 7.9 ms with a kept
+key, and 6.1, 6.4 and 5.5 ms with none, on a crowded machine.
