@@ -85,9 +85,11 @@ async def search(group: NodeGroup, options: argparse.Namespace, seconds: float) 
     return np.array(latencies)
 
 
-def cpu_s(group: NodeGroup) -> float:
+def cpu_s(group: NodeGroup, name: str = "") -> float:
+    """Of the processes whose names hold this one."""
     nodes = [psutil.Process(group.pid(node)) for node in range(len(group.configs))]
-    return sum(sum(each.cpu_times()[:2]) for node in nodes for each in node.children(recursive=True))
+    processes = [each for node in nodes for each in node.children(recursive=True) if name in each.name()]
+    return sum(sum(each.cpu_times()[:2]) for each in processes)
 
 
 def outwait_start(group: NodeGroup) -> None:
@@ -112,14 +114,15 @@ def main(options: argparse.Namespace) -> None:
             threading.Thread(target=keep_dropping, args=(options.folder, kept, stop := threading.Event())).start()
             try:
                 uvloop.run(search(group, options, 2))
-                began_s = cpu_s(group)
+                began_s = np.array([cpu_s(group), cpu_s(group, "serve")])
                 latencies = uvloop.run(search(group, options, options.seconds))
-                each_us = (cpu_s(group) - began_s) / len(latencies) * 1e6
+                each_us, serving_us = ([cpu_s(group), cpu_s(group, "serve")] - began_s) / len(latencies) * 1e6
             finally:
                 stop.set()
             p50, p99 = np.quantile(latencies[np.isfinite(latencies)], [0.5, 0.99], method="nearest") * 1e3
             failed = np.isinf(latencies).mean()
-            print(f"kept {kept}: {each_us:.0f} us, p50 {p50:.1f} ms, p99 {p99:.1f} ms, {failed:.1%} failed", flush=True)
+            cost = f"{each_us:.0f} us ({serving_us:.0f} in serving)"
+            print(f"kept {kept}: {cost}, p50 {p50:.1f} ms, p99 {p99:.1f} ms, {failed:.1%} failed", flush=True)
     finally:
         group.stop()
 
