@@ -47,6 +47,15 @@ async def test_a_batch_shares_its_calls_and_no_search_is_made_twice(cold, is_col
     assert node.reader.work.scanned == before + 2 * once
 
 
+async def test_most_searches_read_in_one_round(cold):
+    node, _, searches = cold
+    node.shelves.is_cold = False
+    rounds = []
+    for _, steps in searches(100)[0]:
+        rounds.append(sum(not node.shelves.fetch(asked, True) for asked in steps))
+    assert 100 <= sum(rounds) <= 130
+
+
 async def test_searches_of_all_kinds_keep_apart_while_they_are_parked(cold):
     _, lot, searches = cold
     kinds = {"text": "common row7"}, {"k": 40}, {"collapse": True, "with_meta": True}, {"text": "row9", "k": 3}

@@ -7,6 +7,7 @@ import platform
 import struct
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -106,6 +107,19 @@ def test_the_loop_opens_no_file_that_it_would_wait_for_and_a_groups_first_miss_e
     monkeypatch.setattr(os, "open", None)
     asked = Spans(["file", "none", "file", "file"], [0] * 4, [3] * 4, [0, 0, 0, 1])
     assert files.cached(asked) in ([DATA[:3], b"", b"", DATA[:3]], [b""] * 4)  # some file systems cannot tell
+
+
+def test_neighbours_are_read_in_one_call_and_each_gets_its_own_bytes(files):
+    def calls():
+        return int(Path("/proc/thread-self/io").read_text().partition("syscr: ")[2].split()[0])
+
+    offsets = [5, 5, 1700, 7000, 50_000, 49_000, len(DATA) - 3000, len(DATA) - 10, len(DATA) + 1]
+    asked = Spans(["file"] * 9, offsets, [2000] * 9, [0] * 9)
+    expected = [DATA[at : at + 2000] for at in offsets]
+    assert files.read_directly(asked) == files.read(asked, [0]) == expected
+    first, second, found, third = calls(), calls(), files.cached(asked), calls()
+    assert found in (expected, [b""] * 9)
+    assert third - second - (second - first) <= 4
 
 
 def test_no_more_files_stay_open_than_the_limit_leaves_room_for(tmp_path, monkeypatch):

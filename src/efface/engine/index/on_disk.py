@@ -23,13 +23,16 @@ T = TypeVar("T")
 Steps = Generator[list[Reads], None, T]
 
 FOUND = struct.Struct("q4Q")  # as in native/api.h
-_WORDS, _ROW, _PLACE, _PLACES = 5, 1, 2, (1 << 48) - 1  # of one, and where two of its fields are
+_WORDS, _ROW, _PLACE, _ID, _PLACES = 5, 1, 2, 4, (1 << 48) - 1  # of one, and where three of its fields are
 _ROUND_READS = 400  # about two milliseconds
 _BRIEF_READS = 600
+# The first round has read all that is within the error of the last winner's estimate, which is mostly too high. So few
+# that are further below its true score than this share of the error can win (journal/cold-reads.md).
+_LATER_ERROR, _MANY_HITS = 0.75, 10
 _NONE = set[int]()
 _NO_RANK = -(1 << 63)
 _FOUNDS = ffi.typeof("Found[]")
-_order, _source = attrgetter("rank", "id"), attrgetter("source")
+_order, _rank, _source = attrgetter("rank", "id"), attrgetter("rank"), attrgetter("source")
 
 
 class Chunks(Protocol):
@@ -91,22 +94,26 @@ class DiskRows:
     def nearest(self, best: list[Row], estimates: Estimates, query: Query) -> Steps[list[Row]]:
         """Adds to the rows that were scored in memory. It reads in rounds, until no estimate can reach the answer."""
         found, wanted, error = estimates
-        listed, words, first, most = ffi.from_buffer(_FOUNDS, found), memoryview(found).cast("Q"), 0, 2 * wanted
+        listed, words, first = ffi.from_buffer(_FOUNDS, found), memoryview(found).cast("Q"), 0
         may_repeat = query.collapse or len(self._folders) > 1  # two slices hold a record while it moves between them
+        last, most = best[-1].rank if len(best) == wanted else _NO_RANK, max(2 * wanted, _ROUND_READS)
+        place = wanted if error and not query.collapse else 2 * wanted  # with no error, estimates are upper bounds
+        bar = max(last, lib.likely_last(listed, len(listed), [*map(_rank, best)], len(best), place))
+        later_error = error * _LATER_ERROR if wanted >= _MANY_HITS and not query.collapse else error
         while first < len(listed):
-            last = best[-1].rank if len(best) == wanted else _NO_RANK
-            if not (count := lib.take_best(listed + first, len(listed) - first, most, last, error)):
+            if not (count := lib.take_best(listed + first, len(listed) - first, most, bar, error)):
                 return best
             columns = words[_WORDS * first : _WORDS * (first + count)]
             yield (asked := self._ask(columns[_PLACE::_WORDS].tolist(), columns[_ROW::_WORDS], 48))
-            contenders = count if query.collapse else wanted * min(len(self._folders), 2)
+            contenders = count if query.collapse else wanted + (may_repeat and count - len({*columns[_ID::_WORDS]}))
             best += self._scored(listed + first, asked, query, contenders, last)
             best.sort(key=_order, reverse=True)
             if may_repeat:
                 best = sorted({row.identity: row for row in reversed(best)}.values(), key=_order, reverse=True)
             del best[wanted:]
             first += count
-            most = min(2 * first, max(wanted, _ROUND_READS))
+            bar = last = best[-1].rank if len(best) == wanted else _NO_RANK
+            most, error = min(2 * first, max(wanted, _ROUND_READS)), later_error
         self.is_cut = len(listed) == lib.MAX_ON_DISK
         return best
 

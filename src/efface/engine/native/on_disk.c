@@ -5,21 +5,31 @@
 
 enum { ROUNDING = ONE / 500 }; /* twice the most that a fine vector's cosine can differ from the stored one's */
 
-static int by_row(const void *a, const void *b) { return (eight(a + 8) > eight(b + 8)) - (eight(a + 8) < eight(b + 8)); }
+static int by_place(const void *a, const void *b) {
+    const Found *x = a, *y = b;
+    return (int)(x->row >> 48) - (int)(y->row >> 48) ?: (x->place > y->place) - (x->place < y->place);
+}
+
+/* The rank that has this place among the estimates and the `known` ranks, if they are so many. */
+int64_t likely_last(const Found *found, uint32_t count, const int64_t *known, uint32_t knowns, uint32_t place) {
+    Found best[2 * MAX_HITS];
+    uint32_t kept = 0;
+    FOR(i, count + knowns) keep(best, &kept, place, (Found){i < knowns ? known[i] / (int)(PRECISE / ONE) : found[i - knowns].rank});
+    return kept < place ? INT64_MIN : rank_of(MAX(1 - 2 * ONE, MIN(2 * ONE - 1, best->rank >> 32)) * (int)(PRECISE / ONE), 0);
+}
 
 /* Moves the best estimates to the front, and counts them: `most`, or all that may beat the last. They are in the order
-   of their sources, and their places are plain locators. */
+   of their sources and then of their places, which are plain locators. */
 uint32_t take_best(Found *found, uint32_t count, uint32_t most, int64_t last, float error) {
-    int64_t least = last == INT64_MIN ? last : rank_of(less_error((last >> 32) / (PRECISE / ONE), error), 0);
-    uint32_t taken = 0, sources = 0;
+    int64_t least = last >> 32 <= -1.5f * PRECISE ? INT64_MIN : rank_of(less_error((last >> 32) / (PRECISE / ONE), error), 0);
+    uint32_t taken = 0;
     FOR(i, count) {
         Found next = found[i];
         if (next.rank < least || (taken == most && !beats(next, *found))) continue;
         found[i] = found[taken < most ? taken : 0], keep(found, &taken, most, next);
     }
-    FOR(i, taken) found[i].place -= ON_DISK, sources |= found[i].row >> 48;
-    if (sources) qsort(found, taken, sizeof *found, by_row);
-    return taken;
+    FOR(i, taken) found[i].place -= ON_DISK;
+    return qsort(found, taken, sizeof *found, by_place), taken;
 }
 
 /* Moves to the front, and counts, the rows that may be among the `most` best and beat the last. Only those are rotated,

@@ -12,7 +12,7 @@ enum { NO_WAIT = 8, OPENAT2 = 437, ONLY_CACHED = 32 }; /* RWF_NOWAIT, SYS_openat
 typedef struct { uint64_t number, flags; uint32_t operation, file; uint64_t to, bytes, offset, spare[2]; } Submission;
 typedef struct { uint64_t number, submission; int64_t got, spare; } Completion;
 
-typedef struct { const int64_t *files, *offsets, *sizes, *groups; int64_t *starts, *got; } Spans;
+typedef struct { int64_t *files, *offsets, *sizes, *groups, *starts, *got; } Spans;
 INLINE Spans spans_in(int64_t *at, size_t n) { return (Spans){at, at + n, at + 2 * n, at + 3 * n, at + 4 * n, at + 5 * n}; }
 INLINE int64_t outcome(long got) { return got < 0 ? -errno : got; }
 
@@ -27,8 +27,7 @@ int open_cached(const char *path) {
 }
 
 /* Takes what the page cache has. A group ends at its first miss, since each miss has the kernel start a read. */
-uint64_t take_cached(int64_t *columns, size_t total, char *room) {
-    Spans spans = spans_in(columns, total);
+static uint64_t take_cached(Spans spans, size_t total, char *room) {
     uint64_t used = 0;
     FOR(i, total) {
         bool has_ended = i && spans.groups[i - 1] == spans.groups[i] && spans.got[i - 1] <= 0;
@@ -38,13 +37,12 @@ uint64_t take_cached(int64_t *columns, size_t total, char *room) {
     return used;
 }
 
-/* Asks for all that the page cache lacks before it waits for any. Counts each group's misses, where Linux can tell. */
-uint64_t read_through_cache(int64_t *columns, size_t total, char *room, uint32_t *misses) {
-    Spans spans = spans_in(columns, total);
+/* Asks for all that the page cache lacks before it waits for any. Each miss's group becomes -1, where Linux can tell. */
+static uint64_t read_through_cache(Spans spans, size_t total, char *room) {
     uint64_t used = 0;
     FOR(i, total) {
         spans.starts[i] = used, spans.got[i] = read_cached(spans, i, room + used), used += spans.sizes[i];
-        misses[spans.groups[i]] += spans.got[i] == -EAGAIN;
+        if (spans.got[i] == -EAGAIN) spans.groups[i] = -1;
         if (spans.got[i] < spans.sizes[i])
             posix_fadvise(spans.files[i], spans.offsets[i], spans.sizes[i], POSIX_FADV_WILLNEED);
     }
@@ -65,10 +63,9 @@ uint64_t open_queue(void) {
 void close_queue(uint64_t queue) { syscall(SYS_io_destroy, queue); }
 
 /* Of files opened with O_DIRECT. `room` is aligned to the `sector`, and has two more of those for each read. */
-uint64_t read_directly(int64_t *columns, size_t total, char *room, uint64_t queue, uint32_t sector) {
+static uint64_t read_directly(Spans spans, size_t total, char *room, uint64_t queue, uint32_t sector) {
     Submission submissions[QUEUED_READS], *list[QUEUED_READS];
     Completion completions[QUEUED_READS];
-    Spans spans = spans_in(columns, total);
     uint64_t used = 0;
     for (size_t first = 0, count; (count = MIN(total - first, QUEUED_READS)); first += count) {
         FOR(j, count) {
@@ -87,6 +84,28 @@ uint64_t read_directly(int64_t *columns, size_t total, char *room, uint64_t queu
                 spans.got[i] = got < 0 ? got : MIN(MAX(0, got - before), spans.sizes[i]);
             }
         }
+    }
+    return used;
+}
+
+/* A span that begins soon after the one before joins its read, so `room` has JOINED_GAP more for each, and the columns
+   are followed by as many for the joined reads. Any other `way` is the sector of direct reads. */
+uint64_t read_spans(int64_t *columns, size_t total, char *room, uint32_t way, uint32_t *misses, uint64_t queue) {
+    Spans own = spans_in(columns, total), joined = spans_in(columns + 6 * total, total);
+    int64_t j = -1;
+    FOR(i, total) {
+        uint64_t past = i ? own.offsets[i] - joined.offsets[j] : 0;
+        if (!i || own.files[i] != own.files[i - 1] || own.groups[i] != own.groups[i - 1] || past > joined.sizes[j] + JOINED_GAP)
+            past = 0, j++, joined.files[j] = own.files[i], joined.offsets[j] = own.offsets[i], joined.groups[j] = own.groups[i];
+        joined.sizes[j] = MAX(joined.sizes[j], past + own.sizes[i]), own.starts[i] = past, own.got[i] = j;
+    }
+    uint64_t used = way == FROM_CACHE      ? take_cached(joined, j + 1, room)
+                    : way == THROUGH_CACHE ? read_through_cache(joined, j + 1, room)
+                                           : read_directly(joined, j + 1, room, queue, way);
+    FOR(i, total) {
+        int64_t got = joined.got[j = own.got[i]], past = own.starts[i];
+        own.starts[i] += joined.starts[j], own.got[i] = got < 0 ? got : MIN(MAX(0, got - past), own.sizes[i]);
+        if (joined.groups[j] < 0) misses[own.groups[i]]++;
     }
     return used;
 }

@@ -22,9 +22,10 @@ from msgspec import Struct, field
 from efface.base.disk import Disk
 from efface.engine.index.kernel import NUMBERS, Pointer, ffi, i64, lib
 
-_ROOM_BYTES = 4 << 20
+_ROOM_BYTES = 8 << 20
 _MOST_OPEN_FILES, _CLOSED_AT_ONCE = 1 << 17, 256
 _OTHER_FILES = 6144  # a serving process's clients and peers.
+_FROM_CACHE, _THROUGH_CACHE, _JOINED_GAP = map(int, (lib.FROM_CACHE, lib.THROUGH_CACHE, lib.JOINED_GAP))
 _SECTORS = 512, 4096  # to which a disk may want direct reads aligned
 
 
@@ -126,7 +127,7 @@ class FileSpans:
     def cached(self, spans: Spans) -> list[bytes]:
         file_of = self._files.get
         files = [file_of(path) or self._open_cached(path) for path in spans.paths]
-        return self._call(lib.take_cached, spans, files, self._room(spans))[0]
+        return self._call(_FROM_CACHE, spans, files, self._room(spans))[0]
 
     def read(self, spans: Spans, misses: list[int]) -> list[bytes]:
         counted = ffi.new(NUMBERS, misses)
@@ -146,7 +147,7 @@ class FileSpans:
             self._sectors = []
             return self.read(spans, _no_misses(spans))
         files = self._opened(spans.paths, self._direct_files, os.O_DIRECT)
-        found, got = self._call(lib.read_directly, spans, files, room, room.queue, sectors[0])
+        found, got = self._call(sectors[0], spans, files, room)
         if b"" in found:
             if {-errno.EINVAL, -errno.EPERM, -errno.ENOSYS}.intersection(got):
                 self._sectors = self._sectors and sectors[1:]
@@ -161,7 +162,7 @@ class FileSpans:
 
     def _through_cache(self, spans: Spans, misses: Pointer) -> list[bytes]:
         files = self._opened(spans.paths, self._files, 0)
-        return self._call(lib.read_through_cache, spans, files, self._room(spans), misses)[0]
+        return self._call(_THROUGH_CACHE, spans, files, self._room(spans), misses)[0]
 
     def _read_again(self, spans: Spans, found: list[bytes], *opened: dict[str, _File]) -> None:
         """Those that gave nothing, from files that are opened anew."""
@@ -219,14 +220,14 @@ class FileSpans:
             return None
 
     def _call(
-        self, loop: Pointer, spans: Spans, files: list[int], room: _Room, *more: object
+        self, way: int, spans: Spans, files: list[int], room: _Room, misses: Pointer = ffi.NULL
     ) -> tuple[list[bytes], list[int]]:
         """The bytes of each span, and their count or -errno."""
         count, data = len(files), room.bytes
         packed = array("q", files + spans.offsets + spans.sizes + spans.groups)
-        packed.frombytes(bytes(16 * count))  # for the loop's two columns
-        used = loop(i64(packed), count, room.pointer, *more)
-        starts, got = packed[4 * count : 5 * count], packed[5 * count :].tolist()
+        packed.frombytes(bytes(64 * count))  # for the loop's own columns
+        used = lib.read_spans(i64(packed), count, room.pointer, way, misses, room.queue)
+        starts, got = packed[4 * count : 5 * count], packed[5 * count : 6 * count].tolist()
         found = [data[start : start + size] if size > 0 else b"" for start, size in zip(starts, got, strict=True)]
         lib.wipe_room(room.pointer, used)
         if len(data) == _ROOM_BYTES:
@@ -239,4 +240,4 @@ def _no_misses(spans: Spans) -> list[int]:
 
 
 def _bytes_of(spans: Spans, sector: int = 0) -> int:
-    return sum(spans.sizes) + 2 * sector * len(spans.sizes)
+    return sum(spans.sizes) + (_JOINED_GAP + 2 * sector) * len(spans.sizes)
