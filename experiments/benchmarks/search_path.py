@@ -22,6 +22,7 @@ import uvloop
 
 from efface import Client
 from efface.bench import connections
+from efface.bench.client_pool import ClientPool
 from efface.bench.connections import Call, Pool
 from efface.bench.streams import StreamPool, streamed
 from efface.bench.workload import Workload, tenant_name
@@ -47,7 +48,7 @@ def make_calls(node: Node, options: argparse.Namespace, start_s: float) -> list[
         body = b'{%b%b"k":%d,"candidates":100}' % (vector, text, options.k)
         parts = tenant_name(tenants[row]).encode(), node.headers, len(body), body
         request = b"POST /v1/tenants/%b/search HTTP/1.1\r\n%bcontent-length: %d\r\n\r\n%b" % parts
-        calls.append(Call(streamed(parts[0], body) if options.stream else request, tenants[row], due_s))
+        calls.append(Call(streamed(parts[0], body) if options.stream or options.client else request, tenants[row], due_s))
     return calls
 
 
@@ -66,7 +67,7 @@ async def send_calls(client_toml: Path, options: argparse.Namespace, start_s: fl
             outcomes.append((PARTIAL if is_partial else status, time.monotonic() - call.due))
 
     nodes = [nodes[index] for index in options.nodes] if options.nodes else nodes
-    pool = (StreamPool if options.stream else Pool)(nodes, [[]] * options.tenants, settle)
+    pool = (ClientPool if options.client else StreamPool if options.stream else Pool)(nodes, [[]] * options.tenants, settle)
     each = max(8, int(options.rate / options.generators * options.in_flight_ms / 1000 / len(nodes)))
     keepers = pool.keep_connected([each] * len(nodes))
     gc.freeze()
@@ -135,6 +136,7 @@ def main() -> None:
     parser.add_argument("--hot", action="store_true", help="search only the largest tenant")
     parser.add_argument("--no-recent", action="store_true", help="send no Efface-Recent over plain HTTP")
     parser.add_argument("--stream", action="store_true", help="in place of plain HTTP")
+    parser.add_argument("--client", action="store_true", help="through the Python client's session")
     options = parser.parse_args()
     start_s = time.monotonic() + 1.5 + options.rate / options.generators * options.seconds * 2e-5
     with ProcessPoolExecutor((options.generators + 1) * len(options.clusters)) as pool:
