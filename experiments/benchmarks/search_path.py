@@ -48,7 +48,9 @@ def make_calls(node: Node, options: argparse.Namespace, start_s: float) -> list[
         body = b'{%b%b"k":%d,"candidates":100}' % (vector, text, options.k)
         parts = tenant_name(tenants[row]).encode(), node.headers, len(body), body
         request = b"POST /v1/tenants/%b/search HTTP/1.1\r\n%bcontent-length: %d\r\n\r\n%b" % parts
-        calls.append(Call(streamed(parts[0], body) if options.stream or options.client else request, tenants[row], due_s))
+        calls.append(
+            Call(streamed(parts[0], body) if options.stream or options.client else request, tenants[row], due_s)
+        )
     return calls
 
 
@@ -67,7 +69,9 @@ async def send_calls(client_toml: Path, options: argparse.Namespace, start_s: fl
             outcomes.append((PARTIAL if is_partial else status, time.monotonic() - call.due))
 
     nodes = [nodes[index] for index in options.nodes] if options.nodes else nodes
-    pool = (ClientPool if options.client else StreamPool if options.stream else Pool)(nodes, [[]] * options.tenants, settle)
+    pool = (ClientPool if options.client else StreamPool if options.stream else Pool)(
+        nodes, [[]] * options.tenants, settle
+    )
     each = max(8, int(options.rate / options.generators * options.in_flight_ms / 1000 / len(nodes)))
     keepers = pool.keep_connected([each] * len(nodes))
     gc.freeze()

@@ -8,14 +8,15 @@
 #elif defined(__AVX2__)
 #define WIDE 8
 #define LOOK_UP(table, nibbles) (Bytes) _mm256_shuffle_epi8((__m256i)(table), (__m256i)(nibbles))
-#define BETWEEN(some, low, above) _mm256_movemask_ps((__m256)((some >= low) & (some < above)))
+#define BETWEEN(some, low, above) _mm256_movemask_ps((__m256)(some + (INT32_MIN - low) < above - low + INT32_MIN))
 #else
 #define WIDE 4
 #ifdef __clang__
 #define __builtin_shuffle __builtin_shufflevector
 #endif
 #define LOOK_UP(table, nibbles) __builtin_shuffle(table, nibbles)
-#define BETWEEN(some, low, above) total(((some >= low) & (some < above) & (Ints){1, 2, 4, 8}), 4)
+#define BITS_OF(flags) (((flags)[0] & 1) | ((flags)[1] & 2) | ((flags)[2] & 4) | ((flags)[3] & 8))
+#define BETWEEN(some, low, above) BITS_OF((some >= low) & (some < above))
 #endif
 #ifdef __AVX2__
 #define WIDEN(shorts) (EightInts) _mm256_cvtepu16_epi32((__m128i)(shorts))
@@ -35,6 +36,7 @@ typedef VECTOR(int32_t, 32) EightInts;
 typedef VECTOR(float, 32) EightFloats;
 typedef VECTOR(uint16_t, 16) EightShorts;
 typedef VECTOR(int16_t, 32) SixteenSums;
+typedef VECTOR(uint64_t, 16) TwoWords;
 typedef int16_t Fine __attribute__((aligned(1)));
 enum { MOST_WORDS = MAX_DIM / 8, MOST_VALUE = 31 }; /* of a code; and of a probe, so that eight add up within a byte */
 
@@ -55,7 +57,6 @@ INLINE float factor_step(uint32_t width, uint32_t bits) { return (bits == 4 ? 0.
 INLINE float usual_factor(uint32_t bits) { return bits == 4 ? 1.012f : 1.135f; }
 INLINE float least_factor(uint32_t width, uint32_t bits) { return usual_factor(bits) - 100 * factor_step(width, bits); }
 INLINE int32_t rounded(float value) { return value + copysignf(0.5f, value); }
-#define total(values, count) ({ int32_t sum = 0; FOR(each, count) sum += (values)[each]; sum; })
 
 /* A plane has one bit of every level, and the highest comes first. One bit of each byte of a word stands for four
    dimensions in a row, which begin here. That order makes planes and stored codes each other's transposes. */
@@ -358,22 +359,28 @@ __attribute__((nonnull)) void sift(const char *arena, Work *work, size_t count, 
 /* The estimates of some sifted lanes, from both their bits. */
 void refine(const char *arena, const Work *work, const uint32_t *places, size_t count, uint32_t dim, int32_t *estimates) {
     const Probe *probe = &work->probe;
-    size_t words = padded(dim) / 32, bytes = 4 * words, lead = 24;
+    const char *rests[QUEUE_BLOCKS * LANES];
+    size_t words = padded(dim) / 32, bytes = 4 * words;
+    int32_t offset = 2 * probe->magnitude + probe->sum;
     Scale scale = scale_for(probe, dim, 2, 1);
-#define REST(place) (arena + (work->queue[place / LANES] >> 16) + LINE + (LANES + place % LANES) * bytes)
-    FOR(i, count + lead) {
-        if (i < count) fetch_once(REST(places[i]), bytes - 1), fetch_once(REST(places[i]) + bytes - 1, 0);
-        if (i < lead) continue;
-        uint32_t place = places[i - lead];
+    FOR(i, count) {
+        rests[i] = arena + (work->queue[places[i] / LANES] >> 16) + LINE + (LANES + places[i] % LANES) * bytes;
+        __builtin_prefetch(rests[i]), __builtin_prefetch(rests[i] + bytes / 2), __builtin_prefetch(rests[i] + bytes - 1);
+    }
+    FOR(i, count) {
         SixteenSums sums = {0};
         EightInts bits;
 #pragma GCC unroll 4
         for (size_t word = 0; word < words; word++)
-            levels_of(REST(place), word, words, 1, &bits), sums += PRODUCTS(bits, ((const EightInts *)probe->values)[word]);
-        EightInts wide = ((EightInts)sums >> 16) + ((EightInts)sums << 16 >> 16);
-        const Sifted *known = work->sifted + place / LANES;
-        int32_t product = 4 * known->dots[place % LANES] - 2 * probe->magnitude + 2 * total(wide, 8) - probe->sum;
-        estimates[i - lead] = product * (known->tags[place % LANES] % 256 * scale.step + scale.least);
+            levels_of(rests[i], word, words, 1, &bits), sums += PRODUCTS(bits, ((const EightInts *)probe->values)[word]);
+        EightShorts eight = ((EightShorts *)&sums)[0] + ((EightShorts *)&sums)[1];
+        eight += (EightShorts)((TwoWords)eight >> 32), eight += (EightShorts)((TwoWords)eight >> 16);
+        estimates[i] = (int16_t)(eight[0] + eight[4]);
+    }
+    FOR(i, count) {
+        const Sifted *known = work->sifted + places[i] / LANES;
+        int32_t product = 4 * known->dots[places[i] % LANES] + 2 * estimates[i] - offset;
+        estimates[i] = product * (known->tags[places[i] % LANES] % 256 * scale.step + scale.least);
     }
 }
 
