@@ -75,6 +75,16 @@ def test_it_follows_a_load_that_grows_and_narrows_only_after_a_long_calm():
     assert widths(width, 0, 1) == [PROCESSES]
 
 
+@pytest.mark.parametrize(("alarm_rate", "is_glimpse"), [(6000, True), (900, False)], ids=["of a sender", "its own"])
+@pytest.mark.parametrize(("rate_then", "wanted"), [(1000, 1), (30_000, PROCESSES)])
+def test_it_narrows_soon_after_a_stall_unless_the_load_has_risen(alarm_rate, is_glimpse, rate_then, wanted):
+    width = Width(PROCESSES)
+    widths(width, 1000, 25)
+    assert width.look([ServerLoad(1.0, alarm_rate)] + [ServerLoad(0.01)] * (PROCESSES - 1), is_glimpse) == PROCESSES
+    widths(width, rate_then, balancing.SETTLING_LOOKS)
+    assert widths(width, 1000, 2 * balancing.CALM_LOOKS)[-1] == wanted
+
+
 def test_one_stalled_process_does_not_spread_the_searches_over_all():
     width = Width(PROCESSES)
     assert widths(width, 18_000, 25)[-1] == 2

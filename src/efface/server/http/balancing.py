@@ -33,6 +33,7 @@ SATURATED = 0.95  # it cannot tell how much more is wanted
 UNEVEN = 0.15  # above the mean of those that take searches
 WORTH_NARROWING = 300  # searches a second, on the node
 SURGE_S, SURGE_REQUESTS = 0.02, 64  # the least time and count that show a sudden rise
+RISE = 1.5  # times the searches of the look before
 # In looks at the load, of which there are five a second:
 CALM_LOOKS = 5
 CALM_LOOKS_AFTER_WIDENING = 50
@@ -102,8 +103,11 @@ class Width:
         self.value = self._processes = processes
         self._needs: deque[float] = deque(maxlen=CALM_LOOKS_AFTER_WIDENING)  # in processes, since the last change
         self._calm_looks, self._was_too_full = CALM_LOOKS, False
+        self._searches = 0
+        self._before_alarm = 0  # the width, until a look shows that more were needed
 
-    def look(self, loads: Sequence[ServerLoad]) -> int:
+    def look(self, loads: Sequence[ServerLoad], is_glimpse: bool = False) -> int:
+        """A glimpse covers only a moment, in which a sender that has stalled may just be catching up."""
         busy, searches = _mean_busy(loads[: self.value]), sum(load.searches_per_s for load in loads)
         # Not by all the time spent: searches that are spread thinly seem dear, and would then never be gathered.
         search_s = sum(load.searching for load in loads) / max(searches, 1)
@@ -117,8 +121,13 @@ class Width:
         any_saturated = any(load.busy >= SATURATED for load in loads[: self.value])
         is_too_full = busy > fill + TOO_FULL
         stays_too_full, self._was_too_full = self._was_too_full and is_too_full, is_too_full
-        if busy >= SATURATED:
+        has_risen, self._searches = not is_glimpse and searches > RISE * self._searches, searches
+        if 0 < self._before_alarm < need and len(self._needs) >= SETTLING_LOOKS:
+            self._before_alarm, self._calm_looks = 0, CALM_LOOKS_AFTER_WIDENING
+        if busy >= SATURATED and (has_risen or self.value == self._processes):
             self._change(self._processes, CALM_LOOKS_AFTER_WIDENING)
+        elif busy >= SATURATED:  # spread thinly, searches cost thrice as much, so a false alarm must be over soon
+            self._change(self._processes, CALM_LOOKS, before_alarm=self.value)
         elif (stays_too_full or any_saturated) and len(self._needs) >= SETTLING_LOOKS:
             self._change(max(self.value + 1, math.ceil(need)), CALM_LOOKS_AFTER_WIDENING)
         elif searches < WORTH_NARROWING / (1 if self.value == self._processes else 3):
@@ -130,8 +139,8 @@ class Width:
                 self._change(needed, CALM_LOOKS)
         return self.value
 
-    def _change(self, value: int, calm_looks: int) -> None:
-        self.value, self._calm_looks = min(value, self._processes), calm_looks
+    def _change(self, value: int, calm_looks: int, before_alarm: int = 0) -> None:
+        self.value, self._calm_looks, self._before_alarm = min(value, self._processes), calm_looks, before_alarm
         self._needs.clear()
 
 
@@ -182,16 +191,16 @@ class Balancer:
         if (passed_s := at_s - self._counted_from_s) >= SURGE_S:
             count, self._requests, self._counted_from_s = self._requests, 0, at_s
             if count >= max(SURGE_REQUESTS, passed_s * self._surge_per_s):
-                self.look(1.0, count / passed_s)
+                self.look(1.0, count / passed_s, is_glimpse=True)
 
-    def look(self, busy: float, searches_per_s: float, searching: float = 0.0) -> None:
+    def look(self, busy: float, searches_per_s: float, searching: float = 0.0, is_glimpse: bool = False) -> None:
         self._board.set_load(self._slot, ServerLoad(busy, round(searches_per_s), now := now_s(), searching))
         if not (self._decider or searches_per_s) and busy < OVERHEAD:  # most processes are idle, most of the time
             self._is_outdated, self._has_given = True, False
             return
         loads, before = self._board.loads(), self._board.width() if self._is_outdated else self._width
         if self._decider:
-            self._board.set_width(self._decider.look(loads))
+            self._board.set_width(self._decider.look(loads, is_glimpse))
             self._surge_per_s = searches_per_s / min(max(busy, OVERHEAD), 0.5) if len(loads) > 1 else math.inf
         width = self._survey(loads, now)
         leaving: list[Movable] = []

@@ -13,7 +13,7 @@ WINDOW_S = 0.05
 ENOUGH_WRITES = 6  # to end a window early
 SLOT_MS, SLOTS_A_CYCLE = 500, 20  # the trial is the first
 LEAST_IN_TRIAL = 10  # writes. With fewer, most would wait for nobody
-LEAST_SHARE = 0.6  # of the trial's rate
+LEAST_SHARE, BY_CHANCE = 0.6, 3  # of the trial's rate, less so many writes
 
 
 class CommitWindow:
@@ -58,7 +58,8 @@ class CommitWindow:
             is_steady = self._in_trial >= LEAST_IN_TRIAL and slot - self._overlap_slot <= SLOTS_A_CYCLE
             self._is_in_use = place == 1 and has_time and is_steady
         else:
-            self._is_in_use &= place > 0 and self._since_trial >= LEAST_SHARE * self._in_trial * (place - 1)
+            least = LEAST_SHARE * self._in_trial * (place - 1) - BY_CHANCE
+            self._is_in_use &= place > 0 and self._since_trial >= least
 
     def _end_window(self) -> asyncio.Future[None]:
         """The write that ends it goes last, so all keep their order."""
