@@ -9,10 +9,11 @@ so all primaries take their cycles from the wall clock. Only speed depends on it
 import asyncio
 from collections.abc import Callable
 
-WINDOW_S = 0.05
-ENOUGH_WRITES = 6  # to end a window early
+WINDOW_S = 0.1
+ENOUGH_WRITES = 8  # to end a window early
 SLOT_MS, SLOTS_A_CYCLE = 500, 20  # the trial is the first
-LEAST_IN_TRIAL = 10  # writes. With fewer, most would wait for nobody
+LEAST_IN_TRIAL = 7  # writes. With fewer, many would wait for nobody
+SLOW_S = 0.05  # writes that take longer anyway, as with a far bundle, have no time to spare
 LEAST_SHARE, BY_CHANCE = 0.6, 3  # of the trial's rate, less so many writes
 
 
@@ -45,7 +46,7 @@ class CommitWindow:
 
     def leave(self, took_s: float) -> None:
         self._under_way -= 1
-        self._slow_in_trial += took_s > WINDOW_S
+        self._slow_in_trial += took_s > SLOW_S
 
     def _begin_slot(self, slot: int) -> None:
         (cycle, place), (last_cycle, last_place) = divmod(slot, SLOTS_A_CYCLE), divmod(self._slot, SLOTS_A_CYCLE)
@@ -54,7 +55,7 @@ class CommitWindow:
             self._in_trial = self._slow_in_trial = self._since_trial = 0
             self._is_in_use = False
         elif not last_place:
-            has_time = 2 * self._slow_in_trial < self._in_trial  # which those that wait for a far bundle have not
+            has_time = 2 * self._slow_in_trial < self._in_trial
             is_steady = self._in_trial >= LEAST_IN_TRIAL and slot - self._overlap_slot <= SLOTS_A_CYCLE
             self._is_in_use = place == 1 and has_time and is_steady
         else:
