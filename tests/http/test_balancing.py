@@ -147,6 +147,16 @@ async def test_searching_connections_gather_unseen_and_spread_out_again(node):
     assert sorted(await served_by(searchers)) == [0] * 10 + [1] * 10
 
 
+@pytest.mark.parametrize(("text_bytes", "slot"), [(1000, 0), (60_000, 1)])
+async def test_small_writes_join_the_searches_and_an_import_stays(node, text_bytes, slot):
+    await node.start()
+    wire, get = await node.connect(1), request("GET", "/v1/tenants/t/records/r")
+    body = {"records": [{"id": "r", "subjects": ["s"], "chunks": [{"text": "a" * text_bytes}]}]}
+    assert (await wire.ask(request("POST", "/v1/tenants/t/records", body))).status == 200
+    node.narrow()
+    assert await served_by([wire], get) == [slot]
+
+
 async def test_a_connection_moves_only_between_requests(node):
     await node.start()
     waiting, sending = await node.connect(1), await node.connect(1)

@@ -1,9 +1,9 @@
 """Keeps a node's searches on as few of its serving processes as can carry them.
 
 A process pays for its wake-ups and rounds however few searches share them. So the first process sets a width, and
-those beyond it hand their searching connections to those within. It widens at once when they are nearly full, and
-one that is far fuller than the others gives them some connections. Otherwise connections stay where the kernel put
-them, as on a quiet node. See journal/search-path.md and journal/low-rates.md.
+those beyond it hand those within their connections that search or make small writes. It widens at once when they are
+nearly full, and one that is far fuller than the others gives them some connections. Otherwise connections stay where
+the kernel put them, as on a quiet node. See journal/search-path.md and journal/low-rates.md.
 
 A plain connection moves between two requests, and its client cannot tell. A TLS connection cannot move, so its client
 is asked to make a new one, which is handed over before its handshake.
@@ -25,6 +25,7 @@ from efface.base.tasks import now_s
 
 FILL = 0.7  # of a process's time
 OVERHEAD = 0.1  # the least that one pays for searching at all
+IDLE = 0.02
 UNBATCHED = 400  # searches a second. With fewer, a process is woken for each, and runs a round for each
 WAKING_S = 0.0015  # the most that this takes, with the waits for a CPU
 TOO_FULL = 0.1  # above the fill
@@ -92,6 +93,7 @@ class Siblings(NamedTuple):
 
 class Movable(Protocol):
     has_searched: bool
+    writes_little: bool
 
     def leave(self, hand_over: HandOver) -> None: ...
 
@@ -195,7 +197,7 @@ class Balancer:
 
     def look(self, busy: float, searches_per_s: float, searching: float = 0.0, is_glimpse: bool = False) -> None:
         self._board.set_load(self._slot, ServerLoad(busy, round(searches_per_s), now := now_s(), searching))
-        if not (self._decider or searches_per_s) and busy < OVERHEAD:  # most processes are idle, most of the time
+        if not (self._decider or searches_per_s) and busy < IDLE:  # most processes are idle, most of the time
             self._is_outdated, self._has_given = True, False
             return
         loads, before = self._board.loads(), self._board.width() if self._is_outdated else self._width
@@ -205,7 +207,7 @@ class Balancer:
         width = self._survey(loads, now)
         leaving: list[Movable] = []
         if self._slot >= width:
-            leaving = [connection for connection in self._connections if connection.has_searched][: self._moves]
+            leaving = [each for each in self._connections if each.has_searched or each.writes_little][: self._moves]
         elif self._slot < before < width and busy > FILL / 2:
             self._room = {slot: room for slot, room in self._room.items() if slot >= before}
             share = len(self._room) / (before + len(self._room))
