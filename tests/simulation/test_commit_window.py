@@ -41,12 +41,33 @@ async def test_writes_that_come_by_themselves_share_their_commits(shop, monkeypa
     assert sum([len(await tenant.found("text")) for tenant in tenants]) == len(writes) + len(tenants)
 
 
+@simulated()
+async def test_a_record_that_several_nodes_write_is_fenced_hardly_more_for_the_window(shop, monkeypatch):
+    async def tries_a_write() -> float:
+        def note(_, __, call):
+            tries.append(isinstance(call, calls.WriteRecords) and call.drafts[0].body.id == "hot")
+
+        tries, writes, rng = list[bool](), [], random.Random(0)
+        shop.world.wires.taps.append(note)
+        for number in range(300):
+            written = record("hot", f"text {rng.random()}") if number % 2 else record(f"r{number}", "text")
+            writes.append(shop.world.spawn(shop.store(written)))
+            await asyncio.sleep(rng.expovariate(50))
+        await asyncio.gather(*writes)
+        return sum(tries) / 150
+
+    monkeypatch.setattr(commit_window, "SLOTS_A_CYCLE", 4)
+    with_window = await tries_a_write()
+    monkeypatch.setattr(commit_window, "LEAST_IN_TRIAL", 1000)
+    assert with_window < 1.2 * await tries_a_write()
+
+
 @pytest.mark.parametrize(("callers", "least_share"), [(1, 1.0), (4, 0.9)])
 def test_callers_that_wait_for_each_reply_keep_their_rate(callers, least_share):
     async def count_writes(window: commit_window.CommitWindow | None) -> int:
         async def keep_writing() -> None:
             while loop.time() < ends_s:
-                if window and (released := window.arrive()):
+                if window and (released := window.arrive([])):
                     await released
                 await asyncio.sleep(0.02)
                 next(count)

@@ -7,13 +7,14 @@ so all primaries take their cycles from the wall clock. Only speed depends on it
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 WINDOW_S = 0.1
 ENOUGH_WRITES = 8  # to end a window early
 SLOT_MS, SLOTS_A_CYCLE = 500, 20  # the trial is the first
 LEAST_IN_TRIAL = 7  # writes. With fewer, many would wait for nobody
 SLOW_S = 0.05  # writes that take longer anyway, as with a far bundle, have no time to spare
+CONTESTED_SLOTS = 4
 LEAST_SHARE, BY_CHANCE = 0.6, 3  # of the trial's rate, less so many writes
 
 
@@ -23,11 +24,12 @@ class CommitWindow:
         self._in_trial = self._slow_in_trial = self._since_trial = self._under_way = 0
         self._overlap_slot = -SLOTS_A_CYCLE  # the last in which two were under way at once, so there are two callers
         self._is_in_use = False
+        self._contested: dict[bytes, int] = {}  # by record, with the slot
         self._waiting: list[asyncio.Future[None]] = []
         self._timer: asyncio.TimerHandle | None = None
 
-    def arrive(self) -> asyncio.Future[None] | None:
-        """What the write is to wait for, if anything. `leave` must follow its end."""
+    def arrive(self, records: Iterable[bytes]) -> asyncio.Future[None] | None:
+        """What a write of these is to wait for, if anything. `leave` must follow its end."""
         if (slot := self._wall_ms() // SLOT_MS) != self._slot:
             self._begin_slot(slot)
         if slot % SLOTS_A_CYCLE:
@@ -37,6 +39,8 @@ class CommitWindow:
         if self._under_way:
             self._overlap_slot = slot
         self._under_way += 1
+        if self._contested and not self._contested.keys().isdisjoint(records):
+            return None
         if not self._is_in_use or len(self._waiting) + 1 >= ENOUGH_WRITES:
             return self._end_window() if self._waiting else None
         loop = asyncio.get_running_loop()
@@ -48,7 +52,12 @@ class CommitWindow:
         self._under_way -= 1
         self._slow_in_trial += took_s > SLOW_S
 
+    def note_contested(self, records: Iterable[bytes]) -> None:
+        """The fence lets one sender's write of a record pass in each round trip, so theirs must be short."""
+        self._contested |= dict.fromkeys(records, self._slot)
+
     def _begin_slot(self, slot: int) -> None:
+        self._contested = {key: at for key, at in self._contested.items() if 0 <= slot - at <= CONTESTED_SLOTS}
         (cycle, place), (last_cycle, last_place) = divmod(slot, SLOTS_A_CYCLE), divmod(self._slot, SLOTS_A_CYCLE)
         self._slot = slot
         if cycle != last_cycle:
