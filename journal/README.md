@@ -86,6 +86,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Starved stores, and writes that seemed unsearchable](starved-stores.md)
 - [What a write costs, and what it waits for](write-path.md)
 - [Cutting a small write, and what stands in the way](write-cuts.md)
+- [The help desk: group commit, and searches that stay gathered](help-desk-costs.md)
 - [Late writes](late-writes.md)
 - [Showing only what is committed](shown-writes.md)
 - [A write lands once](writes-land-once.md)

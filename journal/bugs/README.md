@@ -557,6 +557,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## A time limit or a queue was unfair
 
+- [One client's writes of a hot record fenced each other, and then polled](hot_writes_polled.md)
 - [A move with `--abandon` always failed if the new bucket was slow](abandon_fails_on_slow_bucket.md)
 - [Abandoning a bundle whose writes hung took three minutes](abandon_waits_for_hung_bundle.md)
 - [Lease calls for two recipes in turn starved a tenant](alternating_leases_starve_tenant.md)
