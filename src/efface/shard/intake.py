@@ -31,6 +31,7 @@ class _Copy:
     is_needed: bool = False
     borrowed_bytes: int = 0
     refused_bytes: int = 0  # of the batch at which it has stopped
+    first_refused_s: float = math.inf  # each sweep may make room for a little more, and no erasure waits for all
 
 
 class Intake:
@@ -77,7 +78,7 @@ class Intake:
         copy, room = self._copies[call.shard], self.room()
         if not self._fits(call.shard, nbytes, room):
             if copy.borrowed_bytes + nbytes > FEW_BYTES:
-                copy.refused_bytes = nbytes
+                copy.refused_bytes, copy.first_refused_s = nbytes, min(copy.first_refused_s, now_s())
                 raise Unavailable(f"the disk of {self._env.node} has no room for the rest of shard {call.shard}")
             copy.borrowed_bytes += nbytes
         copy.refused_bytes = 0
@@ -104,7 +105,7 @@ class Intake:
             self._unfitting_since_s.pop(call.shard, None)
             return False
         self._env.board.set_incoming_bytes(call.shard, 1)  # it takes no room from those that fit
-        since_s = self._unfitting_since_s.setdefault(call.shard, now_s())
+        since_s = self._unfitting_since_s.setdefault(call.shard, min(now_s(), self._copies[call.shard].first_refused_s))
         is_needed = len(shard.trusted) < state.min_disks and now_s() >= since_s + RELIEF_S
         self._copies[call.shard].is_needed = is_needed
         return not is_needed
