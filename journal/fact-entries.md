@@ -46,4 +46,5 @@ It costs a signature for each entry, and one entry of the control log for a purg
 
 - Nothing names a shard's last entry. If it is deleted from every place, or from [both folders of a bundle with no mirror](bugs/last_entry_in_one_object.md), and the nodes are lost before the next checkpoint, a restore does not notice. Only a second write before the reply would show that.
 - A new primary that cannot read a mirror which it needs saves all its facts again, and a restore needs the operator's word until then. Seqnos in the binder for every tenant would narrow that to a minute's.
-- From seven nodes up, a primary that has just restarted does not know what was shown, and waits for the home.
+- From seven nodes up, a primary that has just restarted does not know what was shown. If the home stays away for 3 s, it hands over to a replica that has gone on serving.
+  If all have restarted, they wait for the home. A note of what was shown on each disk would cost a sync, and asking a peer a second way to begin a term.

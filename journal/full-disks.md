@@ -69,6 +69,9 @@ The primary then drops it as silent, which holds that shard's writes for two sec
 From there it is treated as any replica with no room. The price: on three nodes, edits that used to fit into the reserve now leave the shard with two replicas
 until there is room, or an erasure has the old copy deleted.
 
+On three real nodes, one had 10 MB to spare and had missed 50 MB of edits. It stopped 0.6 MB above its reserve, and the slowest write took 2.1 s. An erasure first took 106 s,
+since each sweep made room for a little more and began its minute again. It now counts from the first refusal, and took 45 s. Each is one run, on a crowded machine.
+
 ## One full disk of five
 From five nodes up a write needs three disks, so a nearly full node whose replica fits nowhere else cannot leave.
 
@@ -81,3 +84,4 @@ From five nodes up a write needs three disks, so a nearly full node whose replic
 
 That is 128 MiB to 1 GiB. It covers the minute before a node leaves, so in the usual case no write is refused at all. Where it cannot leave, it only buys
 the operator time. Two nearly full members stop the writes at once, as disks that fill together should, and a spread takes nothing of a reserve.
+On five real nodes, 679 writes in 80 s all took under 0.15 s while a member was 5 MB inside its reserve and then left.

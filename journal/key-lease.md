@@ -17,6 +17,8 @@ Silence is the only sign that a node has dropped its key, since a firewall can f
 None was timed. A node that is merely away is still revoked only after `evict_after_s`, since that costs a copy of all its replicas.
 One whose last start was under an earlier release gets the long lease, and so does a sick one, which may be renewing it.
 
+On three real nodes with the default settings, a killed node was replaced at once, and its erasure completed after 120 s. That is one run.
+
 ## Cost
 
 A node that reaches no majority for 108 s loads its replicas again. If a minority was cut off, the others serve meanwhile. If a majority was down, it loads

@@ -29,6 +29,10 @@ look that began in the last ten seconds has succeeded. `test_a_node_that_missed_
 shows it. The cost is that a bare majority opens no key while the bundle is away. A node that restarts then had to wait anyway, and
 the voters that run on have the snapshots' key already, so they can still abandon that bundle.
 
+**Two of three.** That look needed the only mirror too. But none of three nodes can be removed before a fourth has started, and a fourth now starts only once the
+tail has its addition. So the home alone answers for them (`test_restarts_beside_mirrors.py`). Having every withdrawal wait for the home would cover all sizes, but
+an outage of the bundle would then keep a stolen node's ports open.
+
 **Left.** If the caller and the nodes that lag are a majority by the old log, and neither another node nor the bundle answers in time, the caller is
 given the log. The node then sees just what it would see if the others were dead and the bundle away, and in that case its peers need its log to go on
 answering searches. What it gives is the log from before the withdrawal, which the caller could read as a member.
