@@ -119,7 +119,7 @@ async def test_a_backlog_that_stands_is_cut_and_a_quiet_tenant_is_spared(cold, m
     def two_rounds():
         began_s = clock[0]
         for _ in range(2):
-            yield [Reads("", [0] * 200, [])]
+            yield [Reads.of_slice("", [0] * 200)]
         return clock[0] - began_s
 
     for step in range(400):

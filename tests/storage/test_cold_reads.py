@@ -38,7 +38,7 @@ def test_blocks_of_every_shape_are_read_natively(tmp_path, is_direct):
     locators, chunks = stored(disk := RealDisk(tmp_path))
     reader = ChunkReader.for_searches(disk, CIPHER)
     for _ in range(2):  # at first no file is open
-        asked = [Reads(FOLDER, locators[at : at + 300], [], is_direct) for at in range(0, len(locators), 300)]
+        asked = [Reads.of_slice(FOLDER, locators[at : at + 300], is_direct) for at in range(0, len(locators), 300)]
         reader.fetch(asked, may_wait=False)
         reader.fetch(asked, may_wait=True)
         assert [chunk for reads in asked for chunk in reader.chunks_in(reads)] == chunks
@@ -50,7 +50,7 @@ def test_cold_blocks_are_asked_for_once_and_together_and_awaited_only_if_allowed
     reader, read, steps = ChunkReader(disk, CIPHER), disk.read, []
     monkeypatch.setattr(disk, "read_cached", lambda *_: steps.append("ask") or b"")
     monkeypatch.setattr(disk, "read", lambda *given: steps.append("wait") or read(*given))
-    reader.fetch([reads := Reads(FOLDER, locators, [])], may_wait=False)
+    reader.fetch([reads := Reads.of_slice(FOLDER, locators)], may_wait=False)
     assert (steps, reads.is_done) == (["ask"] * len(locators), False)
     steps.clear()
     reader.fetch([reads], may_wait=True)
@@ -59,7 +59,7 @@ def test_cold_blocks_are_asked_for_once_and_together_and_awaited_only_if_allowed
 
 def test_a_slice_is_read_past_the_cache_only_while_that_mostly_lacks_it(monkeypatch):
     def ways():
-        asked = [Reads(FOLDER, locators[:30], []) for _ in range(160)]
+        asked = [Reads.of_slice(FOLDER, locators[:30]) for _ in range(160)]
         for reads in asked:
             reader.fetch([reads], may_wait=False)
             reader.fetch([reads], may_wait=True)

@@ -5,9 +5,7 @@ searches can share a call to the disk, and any can wait for it without holding a
 """
 
 import struct
-from bisect import bisect_left
-from collections.abc import Generator, Iterable, Sequence
-from itertools import chain
+from collections.abc import Generator, Iterable
 from operator import attrgetter
 from typing import Any, NamedTuple, Protocol, TypeVar
 
@@ -23,7 +21,8 @@ T = TypeVar("T")
 Steps = Generator[list[Reads], None, T]
 
 FOUND = struct.Struct("q4Q")  # as in native/api.h
-_WORDS, _ROW, _PLACE, _ID, _PLACES = 5, 1, 2, 4, (1 << 48) - 1  # of one, and where three of its fields are
+_WORDS, _PLACE, _ID, _PLACES = 5, 2, 4, (1 << 48) - 1  # of one, and where two of its fields are
+_SOURCES = slice(7, None, 4 * _WORDS)  # among quarters of words
 _ROUND_READS = 400  # about two milliseconds
 _BRIEF_READS = 600
 # The first round has read all that is within the error of the last winner's estimate, which is mostly too high. So few
@@ -32,7 +31,7 @@ _LATER_ERROR, _MANY_HITS = 0.75, 10
 _NONE = set[int]()
 _NO_RANK = -(1 << 63)
 _FOUNDS = ffi.typeof("Found[]")
-_order, _rank, _source = attrgetter("rank", "id"), attrgetter("rank"), attrgetter("source")
+_order, _rank = attrgetter("rank", "id"), attrgetter("rank")
 
 
 class Chunks(Protocol):
@@ -104,7 +103,8 @@ class DiskRows:
             if not (count := lib.take_best(listed + first, len(listed) - first, most, bar, error)):
                 return best
             columns = words[_WORDS * first : _WORDS * (first + count)]
-            yield (asked := self._ask(columns[_PLACE::_WORDS].tolist(), columns[_ROW::_WORDS], 48))
+            asked = self._ask(columns.cast("B").cast("H")[_SOURCES].tolist(), columns[_PLACE::_WORDS].tolist())
+            yield [asked]
             contenders = count if query.collapse else wanted + (may_repeat and count - len({*columns[_ID::_WORDS]}))
             best += self._scored(listed + first, asked, query, contenders, last)
             best.sort(key=_order, reverse=True)
@@ -119,43 +119,32 @@ class DiskRows:
 
     def complete(self, rows: list[Row]) -> Steps[None]:
         """Gives each its whole hit, or an empty one if that cannot be read."""
-        unread = sorted([row for row in rows if not (row.hit or row.chunk)], key=_source)
-        described = sorted([row for row in rows if row.origin >= ON_DISK], key=_source)
+        unread = [row for row in rows if not (row.hit or row.chunk)]
+        described = [row for row in rows if row.origin >= ON_DISK]
         if unread or described:
-            chunks = self._ask([row.locator for row in unread], [row.source for row in unread])
-            metas = self._ask([row.origin - ON_DISK for row in described], [row.source for row in described])
-            yield chunks + metas
-            for row, chunk in zip(unread, chain.from_iterable(map(self._chunks.chunks_in, chunks)), strict=True):
+            chunks = self._ask([row.source for row in unread], [row.locator for row in unread])
+            metas = self._ask([row.source for row in described], [row.origin - ON_DISK for row in described])
+            yield [chunks, metas]
+            for row, chunk in zip(unread, self._chunks.chunks_in(chunks), strict=True):
                 row.chunk = chunk
                 self.missed |= chunk is None
         for row in rows:
             if (own := row.chunk) and not row.hit:
                 row.hit = encode_hit(make_hit(own.label, own.id, own.version, own.index, own.text, own.revision))
-        found = chain.from_iterable(map(self._chunks.metas_in, metas)) if described else ()
-        for row, meta in zip(described, found, strict=True):
+        for row, meta in zip(described, self._chunks.metas_in(metas) if described else (), strict=True):
             self.missed |= meta is None
             row.hit = b"" if meta is None or not row.hit else with_meta(row.hit, meta)
 
-    def _ask(self, locators: list[int], sources: Sequence[int], shift: int = 0) -> list[Reads]:
-        """Each row's source is in the bits above `shift`, and they are in order."""
+    def _ask(self, sources: list[int], locators: list[int]) -> Reads:
         self._reads += len(locators)
         if self._is_brief and self._reads > _BRIEF_READS:
             raise TooLong
-        asked, start = [], 0
-        while start < len(locators):
-            source = sources[start] >> shift
-            end = bisect_left(sources, source + 1 << shift, start)
-            asked.append(Reads(self._folders[source], locators[start:end], []))
-            start = end
-        return asked
+        return Reads(self._folders, sources, locators)
 
-    def _scored(self, found: Pointer, asked: list[Reads], query: Query, most: int, last: int) -> list[Row]:
+    def _scored(self, found: Pointer, reads: Reads, query: Query, most: int, last: int) -> list[Row]:
         """Of the rows that were read, those that may be among the `most` best and beat the `last` rank."""
-        size, starts = len(query.vector or b""), {}
-        vectors: list[Any] = []
-        for reads in asked:
-            starts[found[len(vectors)].row >> 48] = reads, len(vectors)
-            vectors += self._chunks.vectors_in(reads)
+        size = len(query.vector or b"")
+        vectors: list[Any] = self._chunks.vectors_in(reads)
         count, lacking = len(vectors), _NONE
         if None in vectors or set(map(len, vectors)) != {size}:
             self.missed |= None in vectors
@@ -166,8 +155,7 @@ class DiskRows:
         rows, chunk_at = [], self._chunks.chunk_at
         for rank, at, locator, origin, id_ in FOUND.iter_unpack(ffi.buffer(found, kept * FOUND.size)):
             if (place := at & _PLACES) not in lacking:
-                reads, start = starts[at >> 48]
-                chunk = chunk_at(reads, place - start)
+                chunk = chunk_at(reads, place)
                 identity = (id_ + chunk.index) % (1 << 64) if query.collapse else id_
                 rows.append(Row(rank, id_, identity, at >> 48, locator, origin, b"", chunk))
         return rows

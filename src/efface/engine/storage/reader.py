@@ -5,10 +5,10 @@ it, and a segment store that is made again names its files from a new random sta
 """
 
 import struct
-from bisect import bisect_left
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from itertools import chain
-from operator import le
+from itertools import chain, repeat
+from operator import getitem, le, rshift
 from pathlib import Path
 
 import msgspec
@@ -30,16 +30,17 @@ from efface.engine.storage.frames import (
 from efface.engine.storage.layout import MAX_FILE_BYTES, segment_name
 from efface.engine.storage.spans import DiskSpans, FileSpans, SpanReader, Spans
 
-_FIRST_READ_BYTES = BLOCK_BYTES + 256
+_SPARE_BYTES, _SHRINKING = 256, 16  # a first read that is far longer than all blocks of a round loses such a part
+_FIRST_READ_BYTES = BLOCK_BYTES + _SPARE_BYTES
 _MOST_FIRST_READ_BYTES = 20 << 10
 _BAD = InvalidTag, ValueError, IndexError, struct.error, msgspec.DecodeError
 _MOST_PATHS = 1024
 _NO_BLOCK = Block(None, "", 0, 0, [])
 _BRIEF_BLOCK_BYTES = 1 << 17
-# A slice that mostly misses the page cache is read past it, for less CPU. A few turns still try it, and fill it.
+# A tenant that mostly misses the page cache is read past it, for less CPU. A few turns still try it, and fill it.
 _MOSTLY_MISSED, _TURNS_A_SAMPLE, _REMEMBERED_READS = 0.5, 16, 64
 _PLACE_MASK = (1 << PLACE_BITS) - 1
-_OFFSET_MASK = MAX_FILE_BYTES - 1
+_OFFSET_MASK, _SEGMENT_SHIFTS = MAX_FILE_BYTES - 1, repeat(SEGMENT_SHIFT)
 _length, _NONCE = struct.Struct("<I").unpack_from, slice(4, PREFIX_BYTES)  # the two halves of BLOCK_PREFIX
 
 
@@ -67,13 +68,18 @@ class _Paths(dict[int, str]):
 
 
 class Reads(Struct, gc=False):
-    """Some blocks of one slice that a search needs."""
+    """Some blocks that a search needs, of one tenant's slices."""
 
-    folder: str
+    folders: Sequence[str]
+    sources: list[int]  # for each locator, the place of its folder
     locators: list[int]
-    blocks: list[bytes]  # as far as they have been read, still sealed. Empty for one that cannot be
+    blocks: list[bytes] = []  # as far as they have been read, still sealed. Empty for one that cannot be
     is_direct: bool | None = None  # whether they go past the page cache, once that is decided
     decoded: Sequence[Block] = ()  # by `vectors_in`
+
+    @classmethod
+    def of_slice(cls, folder: str, locators: list[int], is_direct: bool | None = None) -> "Reads":
+        return cls([folder], [0] * len(locators), locators, [], is_direct)
 
     @property
     def is_done(self) -> bool:
@@ -81,9 +87,8 @@ class Reads(Struct, gc=False):
 
 
 class _Habits(Struct, gc=False):
-    """What the reads of one slice have shown."""
+    """What the reads of one tenant have shown."""
 
-    paths: _Paths
     size: int = _FIRST_READ_BYTES  # to read at first, before a block's length is known
     missed: float = 0.0  # the share of its recent reads that the page cache lacked
     turns: int = 0
@@ -96,13 +101,20 @@ class _Habits(Struct, gc=False):
         self.missed += (misses - reads * self.missed) / max(reads, _REMEMBERED_READS)
 
 
+class _Folders(dict[str, _Paths]):
+    def __missing__(self, folder: str) -> _Paths:
+        paths = self[folder] = _Paths(folder)
+        return paths
+
+
 class ChunkReader:
     def __init__(self, files: Path | Disk | FileSpans, cipher: Cipher | Callable[[str], Cipher | None]) -> None:
         """`cipher` may be asked for each folder, and lack one for now."""
         disk = RealDisk(files) if isinstance(files, Path) else files
         self._spans: SpanReader = disk if isinstance(disk, FileSpans) else DiskSpans(disk)
         self._cipher_of = (lambda _: cipher) if isinstance(cipher, Cipher) else cipher
-        self._habits = dict[str, _Habits]()
+        self._habits = defaultdict[str, _Habits](_Habits)  # by the first folder
+        self._paths_of = _Folders().__getitem__
         self.unwiped_buffers = self._spans.unwiped_buffers
 
     @classmethod
@@ -114,7 +126,7 @@ class ChunkReader:
         return self.read_all(folder, [locator])[0]
 
     def read_all(self, folder: str, locators: list[int]) -> list[StoredChunk | None]:
-        self.fetch([reads := Reads(folder, locators, [])], may_wait=True)
+        self.fetch([reads := Reads.of_slice(folder, locators)], may_wait=True)
         return self.chunks_in(reads)
 
     def vectors(self, folder: str, locators: list[int]) -> list[bytes | None]:
@@ -126,19 +138,16 @@ class ChunkReader:
         direct: list[Reads] = []
         for reads in asked:
             if not reads.is_done:
-                if (habits := self._habits.get(reads.folder)) is None:
-                    habits = self._habits[reads.folder] = _Habits(_Paths(reads.folder))
                 if reads.is_direct is None:
-                    reads.is_direct = habits.goes_direct()
+                    reads.is_direct = self._habits[reads.folders[0]].goes_direct()
                 (direct if reads.is_direct else usual).append(reads)
         if usual:
             spans, misses = self._spans_of(usual), [0] * len(usual)
             found = self._spans.read(spans, misses) if may_wait else self._spans.cached(spans)
-            for reads, count, missed in zip(usual, self._share_out(usual, spans, found, may_wait), misses, strict=True):
-                self._habits[reads.folder].note(count, missed)
+            self._share_out(usual, spans, found, may_wait, misses)
         if direct and may_wait:
             spans = self._spans_of(direct)
-            self._share_out(direct, spans, self._spans.read_directly(spans), may_wait)
+            self._share_out(direct, spans, self._spans.read_directly(spans), may_wait, None)
 
     def chunks_in(self, reads: Reads) -> list[StoredChunk | None]:
         """None for a chunk that is shredded, gone or corrupt."""
@@ -163,45 +172,47 @@ class ChunkReader:
     def _spans_of(self, asked: list[Reads]) -> Spans:
         spans = Spans()
         for group, reads in enumerate(asked):
-            habits, locators = self._habits[reads.folder], reads.locators[len(reads.blocks) :]
-            paths = habits.paths
-            spans.paths += [paths[locator >> SEGMENT_SHIFT] for locator in locators]
+            paths, done = [*map(self._paths_of, reads.folders)], len(reads.blocks)
+            sources, locators = reads.sources[done:], reads.locators[done:]
+            spans.paths += map(getitem, map(paths.__getitem__, sources), map(rshift, locators, _SEGMENT_SHIFTS))
             spans.offsets += [locator >> PLACE_BITS & _OFFSET_MASK for locator in locators]
-            spans.sizes += [habits.size] * len(locators)
+            spans.sizes += [self._habits[reads.folders[0]].size] * len(locators)
             spans.groups += [group] * len(locators)
         return spans
 
-    def _share_out(self, asked: list[Reads], spans: Spans, found: list[bytes], may_wait: bool) -> list[int]:
-        """Returns how many blocks each has gained."""
-        short: list[int] = []
-        if not _are_whole(found):
-            short = [at for at, raw in enumerate(found) if len(raw) < PREFIX_BYTES or len(raw) < _length(raw)[0]]
-            short = self._read_longer(asked, spans, found, short, may_wait)
-        counts, start = [], 0
-        for reads in asked:
-            end = start + len(reads.locators) - len(reads.blocks)
-            stop = min(end, short[bisect_left(short, start)]) if short and start <= short[-1] else end
-            reads.blocks += found[start:stop]
-            counts.append(stop - start)
+    def _share_out(
+        self, asked: list[Reads], spans: Spans, found: list[bytes], may_wait: bool, misses: list[int] | None
+    ) -> None:
+        start = 0
+        for group, reads in enumerate(asked):
+            habits, end = self._habits[reads.folders[0]], start + len(reads.locators) - len(reads.blocks)
+            blocks = found[start:end]
+            if not (longest := _longest_if_whole(blocks)):
+                blocks = self._read_longer(habits, spans.some([*range(start, end)]), blocks, may_wait)
+            elif habits.size > longest + max(longest // 2, _SPARE_BYTES):
+                habits.size -= habits.size // _SHRINKING
+            reads.blocks += blocks
+            if misses:
+                habits.note(len(blocks), misses[group])
             start = end
-        return counts
 
-    def _read_longer(
-        self, asked: list[Reads], spans: Spans, found: list[bytes], short: list[int], may_wait: bool
-    ) -> list[int]:
-        """Reads again the blocks that were longer than expected. Returns the places of those that must wait."""
+    def _read_longer(self, habits: _Habits, spans: Spans, found: list[bytes], may_wait: bool) -> list[bytes]:
+        """Reads again the blocks that were longer than expected. Returns those before the first that must wait."""
+        if not (may_wait or found[0]):
+            return []
+        short = [at for at, raw in enumerate(found) if len(raw) < PREFIX_BYTES or len(raw) < _length(raw)[0]]
         most = MAX_FILE_BYTES if may_wait else _BRIEF_BLOCK_BYTES
         if longer := [at for at in short if len(found[at]) == spans.sizes[at] and _length(found[at])[0] <= most]:
             for at in longer:
-                habits, length = self._habits[asked[spans.groups[at]].folder], _length(found[at])[0]
-                size, spans.sizes[at] = spans.sizes[at], length
-                habits.size = max(habits.size, min(length + 256, size + size // 4, _MOST_FIRST_READ_BYTES))
+                size, spans.sizes[at] = spans.sizes[at], (length := _length(found[at])[0])
+                allowed = min(max(size + size // 4, _FIRST_READ_BYTES), _MOST_FIRST_READ_BYTES)
+                habits.size = max(habits.size, min(length + _SPARE_BYTES, allowed))
             again = spans.some(longer)
-            read = self._spans.read(again, [0] * len(asked)) if may_wait else self._spans.cached(again)
+            read = self._spans.read(again, [0] * (again.groups[0] + 1)) if may_wait else self._spans.cached(again)
             for at, raw in zip(longer, read, strict=True):
                 found[at] = raw
         whole = {at for at in longer if len(found[at]) == spans.sizes[at]}
-        return [] if may_wait else [at for at in short if at not in whole]
+        return found if may_wait else found[: next((at for at in short if at not in whole), len(found))]
 
     def _decoded(self, reads: Reads) -> list[Block]:
         opened = self._opened(reads)
@@ -212,23 +223,31 @@ class ChunkReader:
 
     def _opened(self, reads: Reads) -> list[bytes]:
         """Each block, or nothing for one that does not open."""
-        if (cipher := self._cipher_of(reads.folder)) is None:
-            return [b""] * len(reads.blocks)
-        open_, blocks = cipher.open, reads.blocks
+        opens = [cipher.open if cipher else _open_with_no_key for cipher in map(self._cipher_of, reads.folders)]
         try:
-            return [open_(raw[_NONCE], raw[PREFIX_BYTES : _length(raw)[0]], None) for raw in blocks]
+            return [
+                opens[source](raw[_NONCE], raw[PREFIX_BYTES : _length(raw)[0]], None)
+                for source, raw in zip(reads.sources, reads.blocks, strict=False)
+            ]
         except _BAD:
-            return [_opened_alone(cipher, raw) for raw in blocks]
+            return list(map(_opened_alone, map(opens.__getitem__, reads.sources), reads.blocks))
 
 
-def _are_whole(blocks: list[bytes]) -> bool:
-    sizes = list(map(len, blocks))
-    return min(sizes) >= PREFIX_BYTES and all(map(le, chain.from_iterable(map(_length, blocks)), sizes))
-
-
-def _opened_alone(cipher: Cipher, raw: bytes) -> bytes:
+def _longest_if_whole(blocks: list[bytes]) -> int:
     try:
-        return cipher.open(raw[_NONCE], raw[PREFIX_BYTES : _length(raw)[0]], None)
+        lengths: list[int] = [*chain.from_iterable(map(_length, blocks))]
+    except struct.error:
+        return 0
+    return max(lengths) if all(map(le, lengths, map(len, blocks))) else 0
+
+
+def _open_with_no_key(*_: bytes | None) -> bytes:
+    return b""
+
+
+def _opened_alone(open_: Callable[[bytes, bytes, None], bytes], raw: bytes) -> bytes:
+    try:
+        return open_(raw[_NONCE], raw[PREFIX_BYTES : _length(raw)[0]], None)
     except _BAD:
         return b""
 
