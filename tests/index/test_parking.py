@@ -2,13 +2,16 @@
 
 import asyncio
 import json
+from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from efface.base.backlog import LATE_S
 from efface.base.errors import Overloaded
 from efface.base.tasks import Signal
 from efface.engine.index import parking
+from efface.engine.index.merging import merge
 from efface.engine.index.parking import Parking
 from efface.engine.query import TooLong
 from efface.engine.storage.reader import Reads
@@ -54,6 +57,23 @@ async def test_most_searches_read_in_one_round(cold):
     for _, steps in searches(100)[0]:
         rounds.append(sum(not node.shelves.fetch(asked, True) for asked in steps))
     assert 100 <= sum(rounds) <= 130
+
+
+async def test_a_node_that_is_told_of_its_rivals_reads_and_sends_less_for_the_same_answer(make_node, rng):
+    items, here, there = numbered(clustered(rng, 16_000, 128)), make_node(memory_mb=1), make_node(memory_mb=1)
+    await here.load(items[:8500])  # a thousand are in both, as during a move
+    await there.load(items[7500:])
+    reads, hits, lost = Counter(), Counter(), 0
+    for asked in map(query, clustered(rng, 100, 128)):
+        own, answers = here.reader.gather(SLICES, asked), []
+        for rivals in [], [ranked[:2] for ranked in own.nearest]:
+            before, other = there.shelves.reads, there.reader.gather(SLICES, replace(asked, rivals=rivals))
+            reads[bool(rivals)] += there.shelves.reads - before
+            hits[bool(rivals)] += len(other.nearest)
+            answers.append({hit["record"] for hit in json.loads(merge([own, other], asked)[0])})
+        assert len(answers[1]) == 10
+        lost += len(answers[0] - answers[1])
+    assert lost <= 3 and reads[True] < 0.75 * reads[False] and hits[True] < 0.6 * hits[False]
 
 
 async def test_searches_of_all_kinds_keep_apart_while_they_are_parked(cold):

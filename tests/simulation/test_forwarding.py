@@ -2,14 +2,17 @@
 
 import asyncio
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 from efface.api import schemas as s
 from efface.base.tasks import now_s
+from efface.cluster.control.model import Shard
 from efface.engine.search import LocalIndex
 from efface.gate.gate import Gate, Verdict
 from efface.server import forwarding
+from efface.shard.routing import HEDGE_S, Readers
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated
 
@@ -53,6 +56,23 @@ async def test_a_tenant_that_waits_for_the_gate_holds_no_other_up_in_their_call(
         assert all(await asyncio.gather(*(found(other, n) for n in range(6))))
         assert now_s() - began_s < 0.03 and not any(search.done() for search in waiting)
     assert all(await asyncio.gather(*waiting))
+
+
+@simulated(nodes=5, shards=1)
+async def test_one_tenants_searches_are_not_sent_again_for_being_slow(shop, monkeypatch):
+    one, _, calls = await far_from_two(shop)
+    await one.erase("p0")
+    verdict, until_s = Gate._verdict, now_s() + 3 * forwarding.SOON_S
+    monkeypatch.setattr(Gate, "_verdict", lambda *a: Verdict.LAGGING if a[1][0] and now_s() < until_s else verdict(*a))
+    monkeypatch.setattr(Readers, "early_hedge_s", lambda *_: HEDGE_S)
+    assert all(await asyncio.gather(*(found(one, n) for n in range(1, 9))))
+    assert (calls["GatherMany"], calls["Gather"], now_s() >= until_s) == (1, 0, True)
+
+
+async def test_searches_of_six_shards_go_to_each_replica_in_turn():
+    env = SimpleNamespace(node="me", me=SimpleNamespace(slot=0), notices=SimpleNamespace(slow=()))
+    readers = Readers(SimpleNamespace(env=env, state=SimpleNamespace(shards=[Shard.founded_on(("a", "b", "c"))] * 6)))
+    assert Counter(readers.candidates_of(range(6))[0][0] for _ in range(30)) == {"a": 10, "b": 10, "c": 10}
 
 
 @simulated(nodes=1, shards=2)

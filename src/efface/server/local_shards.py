@@ -22,13 +22,22 @@ _UNCOUNTED = 4096  # searches, before they are added to their slices' counts
 class LocalShards:
     def __init__(self, front: Front, index: LocalIndex) -> None:
         self._index, self._gate, self._state, self._metrics = index, index.gate, front.state, front.env.metrics
+        self._node = front.env.node
         self.long = LongSearches[Share]()
         self._searches: defaultdict[SliceId, int] = defaultdict(int)
         self._searched: list[bytes] = []  # the tenants of further ones, which were of all their shards
         front.env.net.handle(CountSearches, self._count_searches)
 
+    def has_all(self, tenant: Tenant) -> bool:
+        """If not, the gate cannot be open for all its shards."""
+        return len(self._trusted_here(tenant.shards)) == len(tenant.shards)
+
+    def _trusted_here(self, shards: Sequence[int]) -> list[int]:
+        known, node = self._state.shards, self._node
+        return [shard for shard in shards if node in known[shard].trusted]
+
     def lags(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int]) -> bool:
-        return any(self._gate.check(at, tenant, shard) is Verdict.LAGGING for shard in shards)
+        return Verdict.LAGGING in [self._gate.check(at, tenant, shard) for shard in shards]
 
     def why_shut(self, at: ReadIndex, tenant: Tenant) -> Verdict:
         """Of a tenant that has just got no view."""
@@ -52,10 +61,12 @@ class LocalShards:
         return Share(here, found) if (found := self._index.gather(view, query)) else Share([])
 
     def _view_of_open(self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int]) -> SearchView | None:
-        here = [shard for shard in shards if self._gate.check(at, tenant, shard) is Verdict.OPEN]
+        if not (view := self._index.view(at, key, tenant, here := self._trusted_here(shards))):
+            here = [shard for shard in here if self._gate.check(at, tenant, shard) is Verdict.OPEN]
+            view = self._index.view(at, key, tenant, here)
         for shard in here:
             self._searches[shard, key] += 1
-        return self._index.view(at, key, tenant, here)
+        return view
 
     async def long_share(
         self, at: ReadIndex, key: bytes, tenant: Tenant, shards: Sequence[int], query: Query, whole: bool

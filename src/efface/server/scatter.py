@@ -108,8 +108,8 @@ class Scatter:
         self._whole_count = len(front.state.tenants[tenant].shards)
         self._holding, self._held_bytes = holding, 0
         self._pin, self._readers = pin, pin.readers if pin else front.readers
-        candidates = pin.nodes if pin else front.readers.candidates
-        self._untried = {shard: candidates(shard) for shard in shards}  # of the shards still missing
+        # Of the shards that are still missing.
+        self._untried = {shard: pin.nodes(shard) for shard in shards} if pin else front.readers.candidates_of(shards)
         self._open: dict[asyncio.Future[Share], tuple[str, list[int], float]] = {}
         self._is_light = self._may_hedge_early = is_light and not pin
         self._shares: list[Share] = []

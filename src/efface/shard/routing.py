@@ -159,10 +159,18 @@ class Readers:
         )
 
     def candidates(self, shard: int) -> list[str]:
-        trusted, me, now = self._state.shards[shard].trusted, self._env.node, now_s()
+        return self.candidates_of([shard])[shard]
+
+    def candidates_of(self, shards: Iterable[int]) -> dict[int, list[str]]:
+        """One read takes one turn. With a turn for each of three or six shards, the same node would always be first."""
         self._turn += 1
-        turn, slow = self._turn % max(len(trusted), 1), self._env.notices.slow
-        in_turn = trusted[turn:] + trusted[:turn]
+        replicas = {shard: self._state.shards[shard].trusted for shard in shards}
+        in_turn = {nodes: self._in_turn(nodes) for nodes in dict.fromkeys(replicas.values())}
+        return {shard: in_turn[nodes].copy() for shard, nodes in replicas.items()}
+
+    def _in_turn(self, nodes: tuple[str, ...]) -> list[str]:
+        turn, slow, me, now = self._turn % max(len(nodes), 1), self._env.notices.slow, self._env.node, now_s()
+        in_turn = nodes[turn:] + nodes[:turn]
         return sorted(in_turn, key=lambda node: (self.is_shunned(node, now), node in slow, node != me))
 
     def others_are_quicker(self, shards: Iterable[int]) -> bool:

@@ -23,6 +23,7 @@ Steps = Generator[list[Reads], None, T]
 FOUND = struct.Struct("q4Q")  # as in native/api.h
 _WORDS, _PLACE, _ID, _PLACES = 5, 2, 4, (1 << 48) - 1  # of one, and where two of its fields are
 _SOURCES = slice(7, None, 4 * _WORDS)  # among quarters of words
+ELSEWHERE = -1  # the source of a query's rivals
 _ROUND_READS = 400  # about two milliseconds
 _BRIEF_READS = 600
 # The first round has read all that is within the error of the last winner's estimate, which is mostly too high. So few
@@ -31,7 +32,7 @@ _LATER_ERROR, _MANY_HITS = 0.75, 10
 _NONE = set[int]()
 _NO_RANK = -(1 << 63)
 _FOUNDS = ffi.typeof("Found[]")
-_order, _rank = attrgetter("rank", "id"), attrgetter("rank")
+_order, _rank, _identity = attrgetter("rank", "id"), attrgetter("rank"), attrgetter("identity")
 
 
 class Chunks(Protocol):
@@ -82,6 +83,13 @@ def finish(steps: Steps[T], chunks: Chunks, may_wait: bool) -> T:
         return found
 
 
+def _best_of(rows: list[Row], wanted: int, may_repeat: bool) -> list[Row]:
+    rows.sort(key=_order, reverse=True)
+    if may_repeat and len({*map(_identity, rows)}) < len(rows):
+        rows = sorted({row.identity: row for row in reversed(rows)}.values(), key=_order, reverse=True)
+    return rows[:wanted]
+
+
 class DiskRows:
     """Of one search. If that is brief, it raises `TooLong` rather than read many."""
 
@@ -94,7 +102,10 @@ class DiskRows:
         """Adds to the rows that were scored in memory. It reads in rounds, until no estimate can reach the answer."""
         found, wanted, error = estimates
         listed, words, first = ffi.from_buffer(_FOUNDS, found), memoryview(found).cast("Q"), 0
-        may_repeat = query.collapse or len(self._folders) > 1  # two slices hold a record while it moves between them
+        # Two slices hold a record while it moves between them.
+        may_repeat = query.collapse or bool(query.rivals) or len(self._folders) > 1
+        if query.rivals:
+            best = _best_of(best + [Row(rank, id_, id_, ELSEWHERE, 0, 0) for rank, id_ in query.rivals], wanted, True)
         last, most = best[-1].rank if len(best) == wanted else _NO_RANK, max(2 * wanted, _ROUND_READS)
         place = wanted if error and not query.collapse else 2 * wanted  # with no error, estimates are upper bounds
         bar = max(last, lib.likely_last(listed, len(listed), [*map(_rank, best)], len(best), place))
@@ -106,11 +117,7 @@ class DiskRows:
             asked = self._ask(columns.cast("B").cast("H")[_SOURCES].tolist(), columns[_PLACE::_WORDS].tolist())
             yield [asked]
             contenders = count if query.collapse else wanted + (may_repeat and count - len({*columns[_ID::_WORDS]}))
-            best += self._scored(listed + first, asked, query, contenders, last)
-            best.sort(key=_order, reverse=True)
-            if may_repeat:
-                best = sorted({row.identity: row for row in reversed(best)}.values(), key=_order, reverse=True)
-            del best[wanted:]
+            best = _best_of(best + self._scored(listed + first, asked, query, contenders, last), wanted, may_repeat)
             first += count
             bar = last = best[-1].rank if len(best) == wanted else _NO_RANK
             most, error = min(2 * first, max(wanted, _ROUND_READS)), later_error
