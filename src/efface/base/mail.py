@@ -30,7 +30,7 @@ def unquoted_mail(text: str) -> str:
 
 
 def says_base64(text: str) -> bool:
-    return "64" in text and bool(_SAYS_BASE64.search(text))
+    return ":" in text and "64" in text and bool(_SAYS_BASE64.search(text))
 
 
 def base64_bodies(chunks: Sequence[str]) -> Iterator[str]:
