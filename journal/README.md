@@ -96,6 +96,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Storage: overwrite in place](storage.md)
 - [The catalog's table](catalog.md)
 - [Index frames: starting and copying a shard without parsing it](index-frames.md)
+- [A start takes columns, and a copy keeps its sender's lists](columns-at-a-start.md)
 - [A crowd of writers on one shard](crowds.md)
 
 ## Search

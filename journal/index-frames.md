@@ -100,6 +100,8 @@ It needs postings on disk, or a key for each record in place of one for each row
 
 ## Not built
 
+[A later entry](columns-at-a-start.md) has what came next for starts and copies.
+
 - Vectors stay 32-bit on disk, since a stored vector must read back unchanged.
 - Packed snapshots. Exporting a record takes 23 µs to read it, 5 to encode and decode it, and 8.5 to pack it. So packing alone would
   save about a fifth, and reading in parcels is what would count.

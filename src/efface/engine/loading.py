@@ -1,7 +1,7 @@
 """A slice's start: count the rows of each list, take the segments in turn, and finish the index.
 
 A record with a current index frame enters without its content, which `read_content` reads once the replica serves.
-Threads only read ahead and run the kernel. journal/index-frames.md has where the time goes.
+Threads only read ahead and run the kernel. journal/columns-at-a-start.md has where the time goes.
 """
 
 import asyncio

@@ -135,7 +135,7 @@ class Cipher:
     def _crypt(
         self, data: bytes | bytearray, boxes: NDArray[np.int64], plain: bytes | bytearray, is_sealing: bool
     ) -> NDArray[np.uint32]:
-        """As the library would, for a tenth of what a call for each short message costs. Returns the sizes."""
+        """As the library would, for a third of what a call for each short message costs. Returns the sizes."""
         assert self._counters
         blocks = ((boxes[:, 2] + 31) // 16).cumsum()
         steps = distinct(np.append(blocks.searchsorted(np.arange(0, blocks[-1], _BLOCKS_A_STEP)), len(boxes))).tolist()
