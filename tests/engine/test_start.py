@@ -298,24 +298,6 @@ async def test_a_start_syncs_only_the_files_that_a_killed_process_may_have_left_
     assert rig.slice.stored(digest("r11")) == wide(11, seqno=RECORDS + 2)
 
 
-async def test_a_stub_that_a_killed_process_had_shredded_does_not_outlive_the_item_that_replaced_it(rig, monkeypatch):
-    rig.erase("r8", kind="record")
-    await purge(rig.slice)
-    [stub] = rig.slice.copies([digest("r8")])
-    rig.slice.admit([Item(replace(stub.head, seqno=RECORDS + 2), None)])
-    await rig.slice.sync()
-    with monkeypatch.context() as patched:
-        patched.setattr(rig.disk, "sync", lambda _: None)
-        await purge(rig.slice)
-    await rig.restart()
-    rig.slice.drop([digest("r8")])
-    await purge(rig.slice)
-    rig.disk.random.choice = lambda among: 1.0 if among[-1] == 1.0 else among[0]
-    rig.disk.power_loss()
-    await rig.restart()
-    assert digest("r8") not in rig.slice.catalog.heads
-
-
 @pytest.mark.parametrize("loses_power", [False, True])
 async def test_a_start_after_a_kill_at_any_step_of_a_purge_parses_few_records_and_finishes_it(rig, loses_power):
     await purge(rig.slice)

@@ -246,3 +246,27 @@ async def test_puts_and_drops_go_on_during_shredding_and_inspection() -> None:
     await segment_store.shred()
     disk.power_loss()
     assert passes > 20 and reopen(disk)[1] == now
+
+
+@pytest.mark.parametrize("load", [reopen, reopen_quickly])
+async def test_a_stub_that_a_killed_process_had_shredded_does_not_outlive_its_successor(load, monkeypatch) -> None:
+    def listing() -> Listing:
+        return Listing(Manifest(disk, "manifest"), bytes(16))
+
+    for seed in range(20):
+        disk = MemoryDisk(seed)
+        segment_store, _ = reopen(disk, PLAIN, listing())
+        for number in range(100):  # in two files
+            segment_store.put([record(number)])
+        put_stubs(segment_store, Heads.of([replace(record(1).head, subjects=b"", purged=True)]))
+        await segment_store.shred()
+        segment_store.put([record(1, seqno=2)])
+        await segment_store.sync()
+        with monkeypatch.context() as killed:
+            killed.setattr(disk, "sync", lambda _: None)
+            await segment_store.shred()
+        segment_store, _ = load(disk, PLAIN, listing())
+        segment_store.drop([digest(1)])
+        await segment_store.shred()
+        disk.power_loss()
+        assert digest(1) not in load(disk, PLAIN, listing())[1]
