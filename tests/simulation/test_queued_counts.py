@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+from unittest.mock import patch
 
 import pytest
 
 from efface.api import schemas as s
 from efface.client.session import WRITE_PATIENCE_S
+from efface.shard.jobs import nightly
 from efface.shard.jobs.tallies import PLACES
 from tests.set_up import need
 from tests.simulation.plain import record, summary
@@ -105,3 +107,12 @@ async def test_a_new_request_takes_the_place_of_the_oldest_tally(shop):
         await shop.store(record(name, "text"))
         assert (await shop.ask("condense", s.Condense(name))).queued == 1
     assert [(await shop.ask("condense", s.Condense(name))).queued for name in names] == [0] + [1] * PLACES
+
+
+@simulated()
+async def test_condense_posts_many_summaries_in_a_call_and_each_record_once(shop):
+    await shop.store(*(record(f"r{n}", "text") for n in range(31)))
+    with patch.object(nightly, "RECORDS_A_SUMMARY", 1), patch.object(nightly, "_post", wraps=nightly._post) as posts:
+        assert await shop.once("condense", s.Condense()) == s.Condensed(31, None)
+        assert await shop.once("condense", s.Condense()) == s.Condensed(0, None)
+    assert [len(call.args[3]) for call in posts.call_args_list] == [1, 2, 4, 8, 16]

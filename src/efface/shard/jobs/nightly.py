@@ -10,6 +10,7 @@ import asyncio
 import math
 from collections.abc import AsyncIterator, Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 from typing import NoReturn
 
@@ -34,10 +35,14 @@ from efface.shard.spread.citers import ask_each, citers
 from efface.shard.writes.updates import with_detail
 
 RECORDS_A_SUMMARY = 200
+QUICK_CALL_S = 0.25
+SUMMARIES_A_CALL = 16  # one at a time, a full shard took 25 minutes (journal/full-cells.md)
 READS_A_STEP = 8
 DAY_MS = 86_400_000
 CHECK_S = 5.0
 REVIVED = 2 * SUMMARISED  # plus its seqno names a revived record's summary, since its number may name an earlier one
+
+Groups = dict[str, list[Head]]  # the records of each summary, by its id
 
 
 async def condense_now(primary: Primary, call: Condense) -> tuple[bool, int]:
@@ -56,7 +61,8 @@ async def count_queued(primary: Primary, call: CountQueued) -> int:
 async def condense(primary: Primary, tenant: bytes, request: str = "", budget_s: float = math.inf) -> bool:
     """Returns False if it has stopped after `budget_s`, and the next run goes on from there.
 
-    Each new summary counts for `request`. After a failure, the next run posts the same ids again.
+    Each new summary counts for `request`. After a failure, the next run posts the last call's ids again. If one of
+    their records has gone meanwhile, the later groups shift, and some records are in two summaries.
     """
     await primary.writable()
     if not primary.replica.find(tenant) or primary.state.tenants[tenant].gone:
@@ -70,22 +76,10 @@ async def condense(primary: Primary, tenant: bytes, request: str = "", budget_s:
         rechecks = watermark_of(slice_, RECHECKED_KEY) < lost_at
         ends_s = math.inf if rechecks else now_s() + budget_s  # a recheck would begin again from the first record
         await _settle_revived(primary, tenant)
-        async for name, group in _due_summaries(primary, tenant, rechecks):
-            key = primary.env.digests.of(tenant, "artifact", name)
-            shard = await _shard_for(primary, tenant, key, group)
-            while alive := [head.key for head in group if catalog.readable(head.key)]:
-                draft = calls.ArtifactDraft(key, name, SUMMARY, SUMMARY, alive, [], None)
-                fields = tenant, seen.get(shard, 0), calls.Earlier(), [draft]
-                reply = await ask_primary(primary.follower, shard, calls.WriteArtifacts, *fields, request)
-                [outcome], seen[shard] = reply.outcomes, reply.seen
-                status = outcome and outcome[0]
-                if status == "fenced":
-                    continue
-                if status == "stored":
-                    break
-                if status not in ("erased", "unknown_parent") or all(map(catalog.readable, alive)):
-                    raise Unavailable("the new records could not all be read")
-            own = (head.number for head in group if head.number < SUMMARISED)
+        async for batch in _due_summaries(primary, tenant, rechecks):
+            for shard, groups in (await _by_shard(primary, tenant, batch)).items():
+                seen[shard] = await _post(primary, tenant, shard, groups, seen.get(shard, 0), request)
+            own = (head.number for group in batch.values() for head in group if head.number < SUMMARISED)
             raise_watermark(primary, slice_, WATERMARK_KEY, max(own, default=0))
             if now_s() > ends_s:
                 await primary.committed()
@@ -95,28 +89,70 @@ async def condense(primary: Primary, tenant: bytes, request: str = "", budget_s:
     return True
 
 
-async def _shard_for(primary: Primary, tenant: bytes, summary: bytes, records: list[Head]) -> int:
-    """This one, unless one of the records is being moved, or the first shard has something under the summary's id."""
+async def _post(primary: Primary, tenant: bytes, shard: int, groups: Groups, seen: int, request: str) -> int:
+    """Returns the `seen` of the shard's last reply."""
+    readable, key_of = primary.slice(tenant).catalog.readable, partial(primary.env.digests.of, tenant, "artifact")
+    while drafts := [
+        calls.ArtifactDraft(key_of(name), name, SUMMARY, SUMMARY, alive, [], None)
+        for name, group in groups.items()
+        if (alive := [head.key for head in group if readable(head.key)])
+    ]:
+        fields = tenant, seen, calls.Earlier(), drafts
+        reply = await ask_primary(primary.follower, shard, calls.WriteArtifacts, *fields, request)
+        again, seen = Groups(), reply.seen
+        for draft, outcome in zip(drafts, reply.outcomes, strict=True):
+            status = outcome and outcome[0]
+            has_lost_some = status in ("erased", "unknown_parent") and not all(map(readable, draft.records))
+            if status == "fenced" or has_lost_some:
+                again[draft.id] = groups[draft.id]
+            elif status != "stored":
+                raise Unavailable("the new records could not all be read")
+        groups = again
+    return seen
+
+
+async def _by_shard(primary: Primary, tenant: bytes, groups: Groups) -> dict[int, Groups]:
+    """Each stays here, unless one of its records is being moved, or the first shard has something under its id."""
     known, here = primary.state.tenants[tenant], primary.replica.number
-    if (first := known.shards[0]) == here or any(known.writer_of(head.key) != here for head in records):
-        return first
-    return first if await ask_primary(primary.follower, first, calls.FindSources, tenant, [summary]) else here
+    if (first := known.shards[0]) == here:
+        return {first: groups}
+    staying = {
+        primary.env.digests.of(tenant, "artifact", name): name
+        for name, group in groups.items()
+        if all(known.writer_of(head.key) == here for head in group)
+    }
+    taken = await ask_primary(primary.follower, first, calls.FindSources, tenant, [*staying]) if staying else []
+    own = {name: groups[name] for key, name in staying.items() if key not in taken}
+    return {here: own, first: {name: group for name, group in groups.items() if name not in own}}
 
 
-async def _due_summaries(primary: Primary, tenant: bytes, rechecks: bool) -> AsyncIterator[tuple[str, list[Head]]]:
-    """The id and the records of each."""
+async def _due_summaries(primary: Primary, tenant: bytes, rechecks: bool) -> AsyncIterator[Groups]:
+    """As many at a time as go in one call."""
     slice_ = primary.slice(tenant)
     catalog, watermark = slice_.catalog, watermark_of(slice_, WATERMARK_KEY)
     keys = catalog.numbered_after(0 if rechecks else watermark, summarised_too=rechecks)
     records = (head for head in map(catalog.readable, keys) if head and head.kind is Kind.RECORD)
     renumbered = [head.number for head in map(catalog.readable, catalog.revived) if head]
-    async for group in _groups(primary, tenant, records):
-        yield nightly_id(slice_.shard, group[0].number), group
+    async for batch in _batches(_groups(primary, tenant, records)):
+        yield {nightly_id(slice_.shard, group[0].number): group for group in batch}
     raise_watermark(primary, slice_, WATERMARK_KEY, max((n for n in renumbered if n < SUMMARISED), default=0))
     revived = filter(None, map(catalog.readable, sorted(catalog.revived)))
     passed = (head for head in revived if not watermark < head.number < SUMMARISED)
-    async for group in _groups(primary, tenant, passed):
-        yield nightly_id(slice_.shard, REVIVED + group[0].seqno), group
+    async for batch in _batches(_groups(primary, tenant, passed)):
+        yield {nightly_id(slice_.shard, REVIVED + group[0].seqno): group for group in batch}
+
+
+async def _batches(groups: AsyncIterator[list[Head]]) -> AsyncIterator[list[list[Head]]]:
+    """They grow while the caller is quick with them, so that it can still stop near its budget."""
+    batch, size = list[list[Head]](), 1
+    async for group in groups:
+        batch.append(group)
+        if len(batch) == size:
+            began_s = now_s()
+            yield batch
+            batch, size = [], min(2 * size, SUMMARIES_A_CALL) if now_s() < began_s + QUICK_CALL_S else max(size // 2, 1)
+    if batch:
+        yield batch
 
 
 async def _groups(primary: Primary, tenant: bytes, records: Iterator[Head]) -> AsyncIterator[list[Head]]:
