@@ -87,6 +87,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Starved stores, and writes that seemed unsearchable](starved-stores.md)
 - [What a write costs, and what it waits for](write-path.md)
 - [Cutting a small write, and what stands in the way](write-cuts.md)
+- [The help desk: group commit, and searches that stay gathered](help-desk-costs.md)
 - [Late writes](late-writes.md)
 - [Showing only what is committed](shown-writes.md)
 - [A write lands once](writes-land-once.md)
@@ -96,6 +97,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Storage: overwrite in place](storage.md)
 - [The catalog's table](catalog.md)
 - [Index frames: starting and copying a shard without parsing it](index-frames.md)
+- [A start takes columns, and a copy keeps its sender's lists](columns-at-a-start.md)
 - [A crowd of writers on one shard](crowds.md)
 
 ## Search

@@ -75,6 +75,16 @@ def test_it_follows_a_load_that_grows_and_narrows_only_after_a_long_calm():
     assert widths(width, 0, 1) == [PROCESSES]
 
 
+@pytest.mark.parametrize(("alarm_rate", "is_glimpse"), [(6000, True), (900, False)], ids=["of a sender", "its own"])
+@pytest.mark.parametrize(("rate_then", "wanted"), [(1000, 1), (30_000, PROCESSES)])
+def test_it_narrows_soon_after_a_stall_unless_the_load_has_risen(alarm_rate, is_glimpse, rate_then, wanted):
+    width = Width(PROCESSES)
+    widths(width, 1000, 25)
+    assert width.look([ServerLoad(1.0, alarm_rate)] + [ServerLoad(0.01)] * (PROCESSES - 1), is_glimpse) == PROCESSES
+    widths(width, rate_then, balancing.SETTLING_LOOKS)
+    assert widths(width, 1000, 2 * balancing.CALM_LOOKS)[-1] == wanted
+
+
 def test_one_stalled_process_does_not_spread_the_searches_over_all():
     width = Width(PROCESSES)
     assert widths(width, 18_000, 25)[-1] == 2
@@ -135,6 +145,16 @@ async def test_searching_connections_gather_unseen_and_spread_out_again(node):
     assert await served_by(searchers) + await served_by([other], get) == [0] * 20 + [1]
     node.look(1.0, 0.0)
     assert sorted(await served_by(searchers)) == [0] * 10 + [1] * 10
+
+
+@pytest.mark.parametrize(("text_bytes", "slot"), [(1000, 0), (60_000, 1)])
+async def test_small_writes_join_the_searches_and_an_import_stays(node, text_bytes, slot):
+    await node.start()
+    wire, get = await node.connect(1), request("GET", "/v1/tenants/t/records/r")
+    body = {"records": [{"id": "r", "subjects": ["s"], "chunks": [{"text": "a" * text_bytes}]}]}
+    assert (await wire.ask(request("POST", "/v1/tenants/t/records", body))).status == 200
+    node.narrow()
+    assert await served_by([wire], get) == [slot]
 
 
 async def test_a_connection_moves_only_between_requests(node):

@@ -7,6 +7,7 @@ import platform
 import struct
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -37,7 +38,7 @@ def test_blocks_of_every_shape_are_read_natively(tmp_path, is_direct):
     locators, chunks = stored(disk := RealDisk(tmp_path))
     reader = ChunkReader.for_searches(disk, CIPHER)
     for _ in range(2):  # at first no file is open
-        asked = [Reads(FOLDER, locators[at : at + 300], [], is_direct) for at in range(0, len(locators), 300)]
+        asked = [Reads.of_slice(FOLDER, locators[at : at + 300], is_direct) for at in range(0, len(locators), 300)]
         reader.fetch(asked, may_wait=False)
         reader.fetch(asked, may_wait=True)
         assert [chunk for reads in asked for chunk in reader.chunks_in(reads)] == chunks
@@ -49,7 +50,7 @@ def test_cold_blocks_are_asked_for_once_and_together_and_awaited_only_if_allowed
     reader, read, steps = ChunkReader(disk, CIPHER), disk.read, []
     monkeypatch.setattr(disk, "read_cached", lambda *_: steps.append("ask") or b"")
     monkeypatch.setattr(disk, "read", lambda *given: steps.append("wait") or read(*given))
-    reader.fetch([reads := Reads(FOLDER, locators, [])], may_wait=False)
+    reader.fetch([reads := Reads.of_slice(FOLDER, locators)], may_wait=False)
     assert (steps, reads.is_done) == (["ask"] * len(locators), False)
     steps.clear()
     reader.fetch([reads], may_wait=True)
@@ -58,7 +59,7 @@ def test_cold_blocks_are_asked_for_once_and_together_and_awaited_only_if_allowed
 
 def test_a_slice_is_read_past_the_cache_only_while_that_mostly_lacks_it(monkeypatch):
     def ways():
-        asked = [Reads(FOLDER, locators[:30], []) for _ in range(160)]
+        asked = [Reads.of_slice(FOLDER, locators[:30]) for _ in range(160)]
         for reads in asked:
             reader.fetch([reads], may_wait=False)
             reader.fetch([reads], may_wait=True)
@@ -106,6 +107,19 @@ def test_the_loop_opens_no_file_that_it_would_wait_for_and_a_groups_first_miss_e
     monkeypatch.setattr(os, "open", None)
     asked = Spans(["file", "none", "file", "file"], [0] * 4, [3] * 4, [0, 0, 0, 1])
     assert files.cached(asked) in ([DATA[:3], b"", b"", DATA[:3]], [b""] * 4)  # some file systems cannot tell
+
+
+def test_neighbours_are_read_in_one_call_and_each_gets_its_own_bytes(files):
+    def calls():
+        return int(Path("/proc/thread-self/io").read_text().partition("syscr: ")[2].split()[0])
+
+    offsets = [5, 5, 1700, 7000, 50_000, 49_000, len(DATA) - 3000, len(DATA) - 10, len(DATA) + 1]
+    asked = Spans(["file"] * 9, offsets, [2000] * 9, [0] * 9)
+    expected = [DATA[at : at + 2000] for at in offsets]
+    assert files.read_directly(asked) == files.read(asked, [0]) == expected
+    first, second, found, third = calls(), calls(), files.cached(asked), calls()
+    assert found in (expected, [b""] * 9)
+    assert third - second - (second - first) <= 4
 
 
 def test_no_more_files_stay_open_than_the_limit_leaves_room_for(tmp_path, monkeypatch):
