@@ -92,6 +92,11 @@ def cpu_s(group: NodeGroup, name: str = "") -> float:
     return sum(sum(each.cpu_times()[:2]) for each in processes)
 
 
+def read_kb(group: NodeGroup) -> float:
+    nodes = [psutil.Process(group.pid(node)) for node in range(len(group.configs))]
+    return sum(each.io_counters().read_bytes for node in nodes for each in node.children()) / 1000
+
+
 def outwait_start(group: NodeGroup) -> None:
     """A node reads all its content once after it starts."""
     before_s = 0.0
@@ -114,7 +119,7 @@ def main(options: argparse.Namespace) -> None:
             threading.Thread(target=keep_dropping, args=(options.folder, kept, stop := threading.Event())).start()
             try:
                 uvloop.run(search(group, options, 2))
-                began_s = np.array([cpu_s(group), cpu_s(group, "serve")])
+                began_s, began_kb = np.array([cpu_s(group), cpu_s(group, "serve")]), read_kb(group)
                 latencies = uvloop.run(search(group, options, options.seconds))
                 each_us, serving_us = ([cpu_s(group), cpu_s(group, "serve")] - began_s) / len(latencies) * 1e6
             finally:
@@ -122,6 +127,7 @@ def main(options: argparse.Namespace) -> None:
             p50, p99 = np.quantile(latencies[np.isfinite(latencies)], [0.5, 0.99], method="nearest") * 1e3
             failed = np.isinf(latencies).mean()
             cost = f"{each_us:.0f} us ({serving_us:.0f} in serving)"
+            cost += f", {(read_kb(group) - began_kb) / len(latencies):.0f} KB from the disk"
             print(f"kept {kept}: {cost}, p50 {p50:.1f} ms, p99 {p99:.1f} ms, {failed:.1%} failed", flush=True)
     finally:
         group.stop()

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 import platform
+import re
 import struct
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -21,7 +22,7 @@ from tests.fakes.disk import MemoryDisk
 from tests.storage.test_segment_store import FOLDER, shapes
 
 CIPHER, DATA = Cipher(bytes(32)), bytes(range(251)) * 4000
-PREADV2, IO_SETUP, IO_GETEVENTS, IO_SUBMIT, OPENAT2 = 327, 206, 208, 209, 437  # on x86-64
+PREADV2, IO_SETUP, IO_GETEVENTS, IO_SUBMIT, OPENAT2, CACHESTAT = 327, 206, 208, 209, 437, 451  # on x86-64
 
 
 def stored(disk):
@@ -84,13 +85,24 @@ def files(tmp_path):
     return FileSpans(tmp_path)
 
 
+def drop_from_cache(path, kept):
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), kept, 0, os.POSIX_FADV_DONTNEED)
+
+
+def counted(name):
+    return int(Path("/proc/thread-self/io").read_text().partition(f"{name}: ")[2].split()[0])
+
+
 def check_every_way(files, data=DATA):
-    offsets = [*range(1, len(data), 3001), len(data) - 7, len(data) + 5]
+    offsets = [*range(1, len(data), 3001), *range(len(data), 0, -3001), len(data) - 7, len(data) + 5]
     count = len(offsets) + 1
     asked = Spans(["file"] * len(offsets) + ["none"], [*offsets, 0], [2000] * count, [0] * count)
     expected = [data[at : at + 2000] for at in offsets] + [b""]
     assert all(found in (b"", own) for found, own in zip(files.cached(asked), expected, strict=True))
-    for _ in range(3):
+    for kept in len(data), len(data) // 2, 0:
+        drop_from_cache(files._root / "file", kept)
         assert files.read_directly(asked) == expected
     assert files.read(asked, [0]) == expected
     assert not files.unwiped_buffers()
@@ -110,16 +122,20 @@ def test_the_loop_opens_no_file_that_it_would_wait_for_and_a_groups_first_miss_e
 
 
 def test_neighbours_are_read_in_one_call_and_each_gets_its_own_bytes(files):
-    def calls():
-        return int(Path("/proc/thread-self/io").read_text().partition("syscr: ")[2].split()[0])
-
     offsets = [5, 5, 1700, 7000, 50_000, 49_000, len(DATA) - 3000, len(DATA) - 10, len(DATA) + 1]
     asked = Spans(["file"] * 9, offsets, [2000] * 9, [0] * 9)
     expected = [DATA[at : at + 2000] for at in offsets]
     assert files.read_directly(asked) == files.read(asked, [0]) == expected
-    first, second, found, third = calls(), calls(), files.cached(asked), calls()
+    first, second, found, third = counted("syscr"), counted("syscr"), files.cached(asked), counted("syscr")
     assert found in (expected, [b""] * 9)
     assert third - second - (second - first) <= 4
+
+
+@pytest.mark.skipif([*map(int, re.findall(r"\d+", platform.release())[:2])] < [6, 5], reason="Linux cannot tell")
+def test_a_direct_read_takes_what_the_page_cache_has(files):
+    before = counted("read_bytes")
+    assert files.read_directly(Spans(["file"], [4000], [200], [0])) == [DATA[4000:4200]]
+    assert counted("read_bytes") == before
 
 
 def test_no_more_files_stay_open_than_the_limit_leaves_room_for(tmp_path, monkeypatch):
@@ -167,7 +183,9 @@ def refuse_to_this_thread(calls, error):
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the numbers of the system calls are x86-64's")
 @pytest.mark.parametrize("error", [errno.EPERM, errno.ENOSYS, errno.EOPNOTSUPP, errno.EINVAL])
-@pytest.mark.parametrize("calls", [[PREADV2], [IO_SETUP], [IO_SUBMIT], [IO_GETEVENTS], [PREADV2, IO_SETUP], [OPENAT2]])
+@pytest.mark.parametrize(
+    "calls", [[PREADV2], [IO_SETUP], [IO_SUBMIT], [IO_GETEVENTS], [PREADV2, IO_SETUP], [OPENAT2, CACHESTAT]]
+)
 def test_all_is_read_where_system_calls_are_refused(files, calls, error):
     with ThreadPoolExecutor(1) as thread:
         thread.submit(refuse_to_this_thread, calls, error).result()

@@ -7,13 +7,15 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum { NO_WAIT = 8, OPENAT2 = 437, ONLY_CACHED = 32 }; /* RWF_NOWAIT, SYS_openat2 and RESOLVE_CACHED */
+enum { NO_WAIT = 8, ONLY_CACHED = 32, OPENAT2 = 437, CACHESTAT = 451 }; /* RWF_NOWAIT, RESOLVE_CACHED, and two calls */
 /* Linux's iocb and io_event, for a read. */
 typedef struct { uint64_t number, flags; uint32_t operation, file; uint64_t to, bytes, offset, spare[2]; } Submission;
 typedef struct { uint64_t number, submission; int64_t got, spare; } Completion;
 
-typedef struct { int64_t *files, *offsets, *sizes, *groups, *starts, *got; } Spans;
-INLINE Spans spans_in(int64_t *at, size_t n) { return (Spans){at, at + n, at + 2 * n, at + 3 * n, at + 4 * n, at + 5 * n}; }
+typedef struct { int64_t *files, *offsets, *sizes, *groups, *direct_files, *starts, *got; } Spans;
+INLINE Spans spans_in(int64_t *at, size_t n) {
+    return (Spans){at, at + n, at + 2 * n, at + 3 * n, at + 4 * n, at + 5 * n, at + 6 * n};
+}
 INLINE int64_t outcome(long got) { return got < 0 ? -errno : got; }
 
 static int64_t read_cached(Spans spans, size_t i, char *to) {
@@ -62,26 +64,34 @@ uint64_t open_queue(void) {
 
 void close_queue(uint64_t queue) { syscall(SYS_io_destroy, queue); }
 
-/* Of files opened with O_DIRECT. `room` is aligned to the `sector`, and has two more of those for each read. */
+/* Whether the page cache has all of it, if Linux can tell. Unlike a read, this starts none. */
+static bool is_cached(Spans spans, size_t i) {
+    uint64_t from = spans.offsets[i], size = spans.sizes[i], pages[5], page = getpagesize();
+    return !syscall(CACHESTAT, spans.files[i], (uint64_t[]){from, size}, pages, 0l) && *pages * page >= from % page + size;
+}
+
+/* Reads what the page cache lacks from the files opened with O_DIRECT. `room` is aligned to the `sector`, and has two
+   more of those for each read. */
 static uint64_t read_directly(Spans spans, size_t total, char *room, uint64_t queue, uint32_t sector) {
     Submission submissions[QUEUED_READS], *list[QUEUED_READS];
     Completion completions[QUEUED_READS];
     uint64_t used = 0;
-    for (size_t first = 0, count; (count = MIN(total - first, QUEUED_READS)); first += count) {
-        FOR(j, count) {
-            uint64_t i = first + j, before = spans.offsets[i] % sector;
-            uint64_t bytes = (before + spans.sizes[i] + sector - 1) / sector * sector;
-            *(list[j] = submissions + j) = (Submission){.number = i, .file = spans.files[i], .bytes = bytes,
-                                                        .to = (uintptr_t)room + used, .offset = spans.offsets[i] - before};
-            spans.starts[i] = used + before, spans.got[i] = -EAGAIN, used += bytes;
+    for (size_t i = 0, count = 0; i < total; count = 0) {
+        for (; i < total && count < QUEUED_READS; i++) {
+            uint64_t before = spans.offsets[i] % sector, bytes = (before + spans.sizes[i] + sector - 1) / sector * sector;
+            Submission own = {.number = i, .file = spans.direct_files[i], .to = (uintptr_t)room + used, .bytes = bytes,
+                              .offset = spans.offsets[i] - before};
+            spans.starts[i] = used + before, used += bytes;
+            if (is_cached(spans, i) && (spans.got[i] = read_cached(spans, i, room + spans.starts[i])) == spans.sizes[i]) continue;
+            spans.got[i] = -EAGAIN, *(list[count] = submissions + count) = own, count++;
         }
-        long begun = syscall(SYS_io_submit, queue, count, list);
-        if (begun < 0) spans.got[first] = -errno;
+        long begun = count ? syscall(SYS_io_submit, queue, count, list) : 0;
+        if (begun < 0) spans.got[submissions->number] = -errno;
         for (long left = begun, ended; left > 0; left -= MAX(0, ended)) { /* a signal may interrupt it */
             ended = syscall(SYS_io_getevents, queue, left, left, completions, 0l);
             FOR(j, MAX(0, ended)) {
-                int64_t i = completions[j].number, got = completions[j].got, before = spans.offsets[i] % sector;
-                spans.got[i] = got < 0 ? got : MIN(MAX(0, got - before), spans.sizes[i]);
+                int64_t at = completions[j].number, got = completions[j].got, before = spans.offsets[at] % sector;
+                spans.got[at] = got < 0 ? got : MIN(MAX(0, got - before), spans.sizes[at]);
             }
         }
     }
@@ -91,12 +101,14 @@ static uint64_t read_directly(Spans spans, size_t total, char *room, uint64_t qu
 /* A span that begins soon after the one before joins its read, so `room` has JOINED_GAP more for each, and the columns
    are followed by as many for the joined reads. Any other `way` is the sector of direct reads. */
 uint64_t read_spans(int64_t *columns, size_t total, char *room, uint32_t way, uint32_t *misses, uint64_t queue) {
-    Spans own = spans_in(columns, total), joined = spans_in(columns + 6 * total, total);
+    Spans own = spans_in(columns, total), joined = spans_in(columns + 7 * total, total);
     int64_t j = -1;
     FOR(i, total) {
         uint64_t past = i ? own.offsets[i] - joined.offsets[j] : 0;
-        if (!i || own.files[i] != own.files[i - 1] || own.groups[i] != own.groups[i - 1] || past > joined.sizes[j] + JOINED_GAP)
-            past = 0, j++, joined.files[j] = own.files[i], joined.offsets[j] = own.offsets[i], joined.groups[j] = own.groups[i];
+        if (!i || own.files[i] != joined.files[j] || own.direct_files[i] != joined.direct_files[j] ||
+            own.groups[i] != joined.groups[j] || past > joined.sizes[j] + JOINED_GAP)
+            past = 0, j++, joined.files[j] = own.files[i], joined.offsets[j] = own.offsets[i], joined.groups[j] = own.groups[i],
+            joined.direct_files[j] = own.direct_files[i];
         joined.sizes[j] = MAX(joined.sizes[j], past + own.sizes[i]), own.starts[i] = past, own.got[i] = j;
     }
     uint64_t used = way == FROM_CACHE      ? take_cached(joined, j + 1, room)

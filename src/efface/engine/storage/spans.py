@@ -10,7 +10,7 @@ import os
 import resource
 import threading
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import islice
 from pathlib import Path
@@ -52,7 +52,7 @@ class SpanReader(Protocol):
         """Adds to each group's `misses` the spans that the page cache lacked."""
 
     def read_directly(self, spans: Spans) -> list[bytes]:
-        """Past the page cache, if that can be done."""
+        """What the page cache lacks is read past it, if that can be done."""
 
     def unwiped_buffers(self) -> int:
         """Of those that no read is using."""
@@ -146,8 +146,8 @@ class FileSpans:
         if not room.queue:
             self._sectors = []
             return self.read(spans, _no_misses(spans))
-        files = self._opened(spans.paths, self._direct_files, os.O_DIRECT)
-        found, got = self._call(sectors[0], spans, files, room)
+        direct = self._opened(spans.paths, self._direct_files, os.O_DIRECT)
+        found, got = self._call(sectors[0], spans, self._opened(spans.paths, self._files, 0), room, direct=direct)
         if b"" in found:
             if {-errno.EINVAL, -errno.EPERM, -errno.ENOSYS}.intersection(got):
                 self._sectors = self._sectors and sectors[1:]
@@ -220,14 +220,21 @@ class FileSpans:
             return None
 
     def _call(
-        self, way: int, spans: Spans, files: list[int], room: _Room, misses: Pointer = ffi.NULL
+        self,
+        way: int,
+        spans: Spans,
+        files: list[int],
+        room: _Room,
+        misses: Pointer = ffi.NULL,
+        direct: Sequence[int] = (),
     ) -> tuple[list[bytes], list[int]]:
         """The bytes of each span, and their count or -errno."""
         count, data = len(files), room.bytes
         packed = array("q", files + spans.offsets + spans.sizes + spans.groups)
-        packed.frombytes(bytes(64 * count))  # for the loop's own columns
+        packed.extend(direct)
+        packed.frombytes(bytes(8 * (14 * count - len(packed))))  # for the loop's own columns
         used = lib.read_spans(i64(packed), count, room.pointer, way, misses, room.queue)
-        starts, got = packed[4 * count : 5 * count], packed[5 * count : 6 * count].tolist()
+        starts, got = packed[5 * count : 6 * count], packed[6 * count : 7 * count].tolist()
         found = [data[start : start + size] if size > 0 else b"" for start, size in zip(starts, got, strict=True)]
         lib.wipe_room(room.pointer, used)
         if len(data) == _ROOM_BYTES:
