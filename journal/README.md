@@ -133,6 +133,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Where a tenant's artifacts live](lineage-placement.md)
 - [Artifacts that name their subjects](hidden-records.md)
 - [Keeping a rebuilt summary's place in filters](kept-meta.md)
+- [Retention that reaches answers](retention.md)
 - [Jobs that keep failing, and simulated workers](jobs.md)
 - [The states of a job](job-states.md)
 - [Changing a tenant's model in place](changing-models.md)

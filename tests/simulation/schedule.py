@@ -30,6 +30,7 @@ from tests.simulation.inspection import note_splits
 from tests.simulation.loop import Violation, VirtualLoop, current
 from tests.simulation.mirror_faults import unsettled, upset_mirrors
 from tests.simulation.outside import OutsideLoad
+from tests.simulation.retaining import Retaining
 from tests.simulation.settling import RECOVERY_S, settle, unwhole
 from tests.simulation.shrinking import TINY, shrink
 from tests.simulation.workload import Workload
@@ -37,7 +38,7 @@ from tests.simulation.world import Shape, World
 
 FAULT_PHASE_S = 18.0
 DISASTERS = 0.3  # the share of schedules that end with one
-OUTSIDE_EVERY = 3  # one schedule in so many has an outside store, and another has answers with subjects
+OUTSIDE_EVERY = 3  # one schedule in so many has an outside store, another answers with subjects, another retention
 MOST_STEPS = 5_000_000
 MOST_CPU_S = 300
 
@@ -83,7 +84,7 @@ async def faults_then_calm(clients: Clients) -> None:
     for _ in range(2):
         await insist(workload.add_tenant)
     await (source := Source(clients, redacts=True)).open(clients.world.shape.shards)
-    load = {1: OutsideLoad, 2: Answers}.get(clients.world.seed % OUTSIDE_EVERY)
+    load = {0: Retaining, 1: OutsideLoad, 2: Answers}.get(clients.world.seed % OUTSIDE_EVERY)
     outside = [await load(clients).open()] if load else []
     for _ in range(clients.world.random.choice((1, 1, 2))):
         others = (each.run(FAULT_PHASE_S) for each in (faults, source, *outside))

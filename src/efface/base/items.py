@@ -4,7 +4,7 @@ Its head holds lineage and no personal data. Its body holds the ids and the cont
 """
 
 from enum import IntEnum
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -70,6 +70,14 @@ Writes = tuple[tuple[int, int, bytes], ...]
 Forks = tuple[tuple[int, tuple[int | str, ...] | None, int], ...]
 
 
+class Cascade(NamedTuple):
+    """A record's last deletion with `cascade` (shard/jobs/cascading.py)."""
+
+    version: int
+    is_unswept: bool = True  # the artifacts of this shard have yet to follow it
+    is_untold: bool = False  # the other shards that may cite the record have yet to hear of it
+
+
 class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     subjects: list[str]
     suggest: list[str]
@@ -104,6 +112,7 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     same_text: tuple[int, int] = (0, 0)
     forks: Forks = ()
     awaits_text: bool = False  # a loss has taken its text, and no write has set that since. Builds leave it out
+    cascade: Annotated[Cascade | None, since(7)] = None  # it stays when the record is written again
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -115,6 +124,7 @@ class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     undone: int = 0
     same_text: tuple[int, int] = (0, 0)
     awaits_text: bool = False
+    cascade: Annotated[Cascade | None, since(7)] = None
 
 
 class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
@@ -140,6 +150,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     # Their ids by their digests. An id is empty if a loss has taken it (shard/writes/artifact_subjects.py).
     subjects: Annotated[dict[bytes, str], since(7)] = {}
     kept_keys: Annotated[bytes, since(7)] = b""  # the digests of keys that builds give back (shard/jobs/kept_meta.py)
+    posted_s: Annotated[int, since(7)] = 0  # of one without a recipe: the minute of its last post, in Unix time
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

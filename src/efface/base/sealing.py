@@ -7,7 +7,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-Purpose = Literal["tenant", "job", "cursor", "task", "token name"]
+Purpose = Literal["tenant", "job", "cursor", "task", "token name", "retention"]
 
 
 class Sealer:

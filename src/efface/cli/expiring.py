@@ -31,11 +31,18 @@ VALUE_SHOWN = 60
     help="""The records to delete, as in '{"meta": {"closed_at": {"$lt": "2024-01-01"}}}'.""",
 )
 @click.option("--dry-run", is_flag=True, help="Only show how many records match, and some of them.")
+@click.option(
+    "--cascade/--no-cascade",
+    default=True,
+    help="Whether the answers and other artifacts that were made from the records go too. They do by default.",
+)
 @yes_option
 @json_option
 @with_client
-def expire(client: Client, tenant: str, narrowing: Filter, dry_run: bool, yes: bool, as_json: bool) -> None:
-    """Delete the records that match a filter. Safe to run again.
+def expire(
+    client: Client, tenant: str, narrowing: Filter, dry_run: bool, cascade: bool, yes: bool, as_json: bool
+) -> None:
+    """Delete the records that match a filter, with the answers that quote them. Safe to run again.
 
     This is no erasure: there is no certificate, snapshots keep the records, and their ids can be written again.
     """
@@ -43,7 +50,7 @@ def expire(client: Client, tenant: str, narrowing: Filter, dry_run: bool, yes: b
     # A page lies on one shard, and keeps only that busy.
     parts = min(max(info.shards if info else 1, PARTS), MOST_PARTS)
     try:
-        expiry = _find(client, tenant, narrowing, parts)
+        expiry = _find(client, tenant, narrowing, parts, cascade)
     except AmbiguousFilter as refusal:
         raise Stop(Exit.BAD_INPUT, refusal.message) from refusal
     tally = Expired(len(expiry.deletions))
@@ -65,13 +72,15 @@ def expire(client: Client, tenant: str, narrowing: Filter, dry_run: bool, yes: b
         _report(tally, as_json)
 
 
-def _find(client: Client, tenant: str, narrowing: Filter, parts: int) -> Expiry:
-    expiry = Expiry(narrowing.meta or None)
+def _find(client: Client, tenant: str, narrowing: Filter, parts: int, cascade: bool) -> Expiry:
+    expiry = Expiry(narrowing.meta or None, cascade)
     with running_count("Matched") as show, doubting_zones():
         for records in pages(client, tenant, narrowing, parts=parts):
             expiry.add(records)
             show(len(expiry.deletions))
-    finish(expiry.check(client.calls, tenant))
+    finish(expiry.check(client.calls, tenant, bool(narrowing.subject)))
+    for name in expiry.unused_keys:
+        click.echo(f"No record has the key {name!r}, so its condition keeps none.", err=True)
     return expiry
 
 

@@ -24,6 +24,7 @@ COMMANDS = {
     "import": "efface.cli.importing:import_file",
     "export": "efface.cli.exporting:export",
     "expire": "efface.cli.expiring:expire",
+    "retention": "efface.cli.retention:retention",
     "tenants": "efface.cli.exporting:tenants",
     "search": "efface.cli.search:search",
     "erase": "efface.cli.erase:erase",

@@ -1,5 +1,6 @@
 """The Python client. Every call is written once, in calls.py; `Client` runs the same code without an event loop."""
 
+from efface.api.retention import Rule
 from efface.api.schemas import Artifact, Chunk, Parent, Record, Target
 from efface.base.errors import Refused, Unavailable
 from efface.client.blocking import Client, Erasing
@@ -26,6 +27,7 @@ __all__ = [
     "PartlyRefused",
     "Record",
     "Refused",
+    "Rule",
     "Target",
     "Unavailable",
     "pack_vector",

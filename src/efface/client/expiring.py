@@ -56,7 +56,8 @@ class Expired(Struct):
 class Expiry:
     """What one filter would delete. `add` each page of its scan, then `check`, and only then send the `deletions`."""
 
-    def __init__(self, meta: Mapping[str, Any] | None) -> None:
+    def __init__(self, meta: Mapping[str, Any] | None, cascade: bool = True) -> None:
+        self._cascade, self.unused_keys = cascade, list[str]()  # that no record has, so that they keep none
         self.conditions: dict[str, Any] = msgspec.json.decode(encode({"meta": meta or {}}))["meta"]
         self.deletions: list[Record] = []
         self.sample: list[StoredRecord] = []
@@ -74,19 +75,24 @@ class Expiry:
                 if doubt := doubt_about(record.meta, name, condition):
                     raise AmbiguousFilter(f"the record {record.id!r} {doubt}")
         self.sample += records[: SAMPLE_RECORDS - len(self.sample)]
-        self.deletions += deletions(records)
+        self.deletions += deletions(records, self._cascade)
 
-    async def check(self, client: "AsyncClient", tenant: str) -> None:
-        """For the mistakes that the matching records cannot show: a key, a type or a kept value that none has."""
+    async def check(self, client: "AsyncClient", tenant: str, is_by_subject: bool = False) -> None:
+        """For the mistakes that the matching records cannot show: a type or a kept value that none has.
+
+        A key that none has yet, such as that of a legal hold, is a mistake only if nothing else narrows the filter.
+        """
         for name, condition in self.conditions.items():
             if not self.deletions:
                 if doubt := unlike_type(await _some_values(client, tenant, name), name, condition):
                     raise AmbiguousFilter(doubt)
             elif matches_absence(condition) and not await _some_values(client, tenant, name):
-                raise AmbiguousFilter(
-                    f"no record has the key {name!r}, so its condition keeps none; spell the key as it is stored,"
-                    " or leave the condition out"
-                )
+                self.unused_keys.append(name)
+                if len(self.unused_keys) == len(self.conditions) and not is_by_subject:
+                    raise AmbiguousFilter(
+                        f"no record has the key {name!r}, so the filter keeps none; spell the key as it is stored,"
+                        " or add a condition that names what is to go"
+                    )
             elif unseen := await _unseen(client, tenant, name, kept_values(condition)):
                 raise AmbiguousFilter(
                     f"no record has {unseen[0]!r} in {name!r}, so that value keeps none; spell it as it is stored,"
@@ -110,6 +116,6 @@ async def _some_values(client: "AsyncClient", tenant: str, name: str, among: lis
             return [record.meta[name] for record in page.records]
 
 
-def deletions(records: Iterable[StoredRecord]) -> list[Record]:
+def deletions(records: Iterable[StoredRecord], cascade: bool = True) -> list[Record]:
     """With no revision, each comes after the record's last event and before the source's next."""
-    return [Record(record.id, deleted=True, if_version=record.version) for record in records]
+    return [Record(record.id, deleted=True, if_version=record.version, cascade=cascade) for record in records]

@@ -134,6 +134,9 @@ def _asked(command: c.Command) -> Line | None:
             return Line(command.by, "finish_upgrade", f"to version {command.version}")
         case c.ChangeSettings():
             return Line(command.by, "change_settings", ", ".join(f"{k}={v}" for k, v in command.values.items()))
+        case c.SetRetention():
+            action = "put_retention" if command.sealed_policy else "clear_retention"
+            return Line(command.by, action, "", command.sealed_name)
         case c.TakeSnapshot() if command.by:
             return Line(command.by, "create_snapshot", command.id)
         case c.DeleteSnapshot() if command.by:
@@ -175,6 +178,8 @@ def _took_effect(command: c.Command, state: ClusterState) -> bool:
             return (
                 state.settings.changed_at == state.position and command.values.items() <= state.settings.values.items()
             )
+        case c.SetRetention():
+            return state.retention.changed_at(command.tenant) == state.position
         case c.DeleteSnapshot():
             return command.id not in snapshots.by_id
         case c.MoveArchive():

@@ -67,7 +67,7 @@ class RecordDrafts:
                 redact = calls.Redact(token_id, self._redaction_id(record)) if record.redact else None
                 row_key = None if record.row_key is None else pack_keys([record.row_key])
                 is_blind = not has_seen and record.revision is None and record.if_version is None
-                kind = patch, redact, record.register, row_key, is_blind
+                kind = patch, redact, record.register, row_key, is_blind, record.cascade
                 self.terms.append(calls.Terms(record.if_version, record.merge, write_digest, record.if_related, *kind))
                 self.sizes.append(encoded_size(draft))
         if sum(self.sizes) > WRITTEN_BYTES:

@@ -163,6 +163,7 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     register: bool = False
     row_key: bytes | None = None
     is_blind: bool = False  # nothing tells whether it was sent before or after what is stored
+    cascade: Annotated[bool, since(7)] = False
 
 
 class Earlier(Struct, array_like=True):

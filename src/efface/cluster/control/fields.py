@@ -1,11 +1,12 @@
 """What the cluster state holds. `state.py` applies commands to it, with rules that see only these fields."""
 
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec import Struct
 
+from efface.base.versions import since
 from efface.cluster.control.absences import Absences
 from efface.cluster.control.admissions import Admissions
 from efface.cluster.control.bundle import BundleState
@@ -16,6 +17,7 @@ from efface.cluster.control.links import Links
 from efface.cluster.control.losses import Losses
 from efface.cluster.control.model import Reembedding, Shard, Tenant, Token
 from efface.cluster.control.outside import Outside
+from efface.cluster.control.retention import Retention
 from efface.cluster.control.settings import SharedSettings
 from efface.cluster.control.snapshots import Snapshots
 
@@ -72,6 +74,7 @@ class StateFields(Keyring, Struct):
     expected_chunks: list[int] = []  # by shard, of the tenants whose size was given in advance
     arrivals: dict[int, dict[bytes, Arrival]] = {}  # by shard and tenant
     clock_ms: int = 0  # by which markers age. It may lose time, and never gains any (shard/writes/markers.py)
+    retention: Annotated[Retention, since(7)] = msgspec.field(default_factory=Retention)
 
     def note(self, shard: int, event: Event, nodes: Iterable[str]) -> None:
         self.shards[shard] = self.shards[shard].after(event, nodes)

@@ -107,6 +107,8 @@ def give_up(state: StateFields, command: c.GiveUp) -> None:
         command.is_lossless or snapshots.is_made_whole(command.snapshot, command.shard),
     )
     state.reload([command.shard])
+    if not command.is_lossless:
+        state.retention.pause(state.tenants, command.shard, state.position)
     unproven = state.losses.unproven.pop(command.shard, None)
     if command.is_lossless:
         _begin_proof(state, command, shard, unproven.whole if unproven else shard.trusted)

@@ -30,6 +30,8 @@ def erased_before_upgrade(state: StateFields, tenant: bytes) -> int:
 
 def leave_version(state: StateFields, version: int) -> None:
     """The cluster has just gone on from it to a later one."""
+    if version < 7 <= state.version:
+        state.retention.has_undated_artifacts = bool(state.tenants)
     erased = [each for each in state.tenants.values() if each.erased_at] if version == KEEPS_META else []
     for tenant in erased:
         tenant.erased_before_upgrade = tenant.erased_at

@@ -29,7 +29,7 @@ def parser_of(language: str) -> int:
 
 def is_needed_at_start(detail: RecordDetail) -> bool:
     has_work = detail.unreported or detail.pending or detail.redactor or detail.revived or detail.awaits_text
-    return bool(has_work or detail.suggest or detail.birth or detail.life)
+    return bool(has_work or detail.cascade or detail.suggest or detail.birth or detail.life)
 
 
 def frames_of(

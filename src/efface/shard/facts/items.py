@@ -2,11 +2,13 @@
 
 from msgspec.structs import replace
 
-from efface.base.items import Body, Head, Item, Kind, RecordDetail, encode_detail
-from efface.bundle.facts import Did, Fact
+from efface.base.hidden_records import is_hidden
+from efface.base.items import Body, Cascade, Head, Item, Kind, RecordDetail, encode_detail
+from efface.bundle.facts import DELETION_ORDER, Did, Fact
 from efface.engine.catalog import LOST_SEQNO, Catalog
 from efface.shard.writes.drafts import record_in
 from efface.shard.writes.events import LIFE, NEVER, UNORDERED, Event, Rank, Record, Stamp, apply
+from efface.shard.writes.updates import cascade_in, with_cascade
 
 
 def facts_of(item: Item, catalog: Catalog) -> list[Fact]:
@@ -18,7 +20,8 @@ def facts_of(item: Item, catalog: Catalog) -> list[Fact]:
     if not head.deleted or head.is_lost:
         return [Fact(head.key, Did.WRITE, head.version, head.subjects, had_text=had_text)]
     marker = record_in(item, (), None, 0)
-    deletion = deletion_in(marker, head.key, head.version, head.subjects)
+    cascade = cascade_in(item)
+    deletion = deletion_in(marker, head.key, head.version, head.subjects, cascade.version if cascade else 0)
     if not marker.undone:
         return [deletion]
     return [deletion, Fact(head.key, Did.WRITE, max(head.version, marker.undone + 1), head.subjects, had_text=had_text)]
@@ -28,9 +31,19 @@ def replacement_by(post: Head) -> Fact:
     return Fact(post.key, Did.REPLACE_ARTIFACT, post.version, order=(post.seqno,))
 
 
-def deletion_in(marker: Record, key: bytes, version: int, subjects: bytes) -> Fact:
+def deletion_in(marker: Record, key: bytes, version: int, subjects: bytes, cascaded: int) -> Fact:
     order = marker.life, -1 if marker.revision is None else marker.revision, *marker.stamp_of(LIFE)
-    return Fact(key, Did.DELETE, marker.undone or version, subjects, order)
+    return Fact(key, Did.DELETE, marker.undone or version, subjects, (*order, cascaded) if cascaded else order)
+
+
+def with_cascade_of(deletion: Fact, record: Item, old_version: int = 0) -> Item:
+    """A replay's record, marked for a cascade that it has not had. Other shards learn of that by a new version."""
+    if deletion.did is not Did.DELETE or is_hidden(record.head) or not (cascaded := deletion.order[DELETION_ORDER:]):
+        return record
+    if (own := cascade_in(record)) and own.version >= cascaded[0]:
+        return record
+    head = replace(record.head, version=max(record.head.version, deletion.version, old_version + 1))
+    return with_cascade(Item(head, record.body), Cascade(cascaded[0], is_untold=True))
 
 
 def after(deletion: Fact, record: Record | None) -> Record:
@@ -40,7 +53,7 @@ def after(deletion: Fact, record: Record | None) -> Record:
     """
     if deletion.did is Did.FORGET:
         return Record(rest=NEVER)
-    life, revision, at = *deletion.order[:2], Stamp(*deletion.order[2:])
+    life, revision, at = *deletion.order[:2], Stamp(*deletion.order[2:DELETION_ORDER])
     if record and at > UNORDERED and not at.tick:
         event = Event(Rank.DELETION, at.revision, {LIFE: None}, {}, is_whole=True)
         return replace(apply(record, event)[1], life=max(life, record.life))

@@ -18,7 +18,7 @@ from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
 from efface.shard.facts import completeness
 from efface.shard.facts.completeness import Incomplete
-from efface.shard.facts.items import after, lost_record
+from efface.shard.facts.items import after, lost_record, with_cascade_of
 from efface.shard.facts.reclaiming import reclaim
 from efface.shard.jobs.deleting import deletion_of, vacated
 from efface.shard.replica import Replica
@@ -177,6 +177,7 @@ def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
     if head and not head.is_lost:
         old = slice_.stored(head.key)
         item = _marked_if_undone(first, last, _over_stored(slice_, old, first, last.subjects or b""))
+        item = with_cascade_of(first, item, old.head.version)
         return [] if item == old else [item]
     if last.subjects is None:
         return [Item(Head(last.key, Kind.RECORD, purged=True), None)]
@@ -226,4 +227,5 @@ def _new_marker(primary: Primary, slice_: Slice, deletion: Fact, subjects: bytes
     draft, version = whole_draft(after(deletion, None), deletion.key, "", subjects, None), deletion.version
     birth, now_ms = Reviser(slice_).birth, primary.state.clock_ms
     marker = with_detail(draft, birth=birth, deleted_ms=now_ms, rewritten=version, unreported=True)
-    return Item(replace(marker.head, version=version, number=primary.last_number(slice_) + 1), marker.body)
+    head = replace(marker.head, version=version, number=primary.last_number(slice_) + 1)
+    return with_cascade_of(deletion, Item(head, marker.body))

@@ -20,7 +20,7 @@ from efface.api.limits import PROBE_TENANT
 from efface.base.errors import Refused, Unavailable
 from efface.base.items import Head, Item, Kind
 from efface.base.nightly_ids import NIGHTLY, nightly_id
-from efface.base.tasks import now_s, paced
+from efface.base.tasks import attempt, now_s, paced
 from efface.cluster.control import commands as c
 from efface.engine.catalog import RECHECKED_KEY, SUMMARISED, WATERMARK_KEY
 from efface.engine.lineage.sources import parent_numbers
@@ -30,6 +30,7 @@ from efface.shard.jobs.calls import Condense, CountQueued, FindSummarised
 from efface.shard.jobs.recipes import SUMMARY
 from efface.shard.jobs.watermarks import raise_watermark, watermark_of
 from efface.shard.replication.primary import Primary
+from efface.shard.retention.nights import NightlyRetention
 from efface.shard.routing import ask_primary
 from efface.shard.spread.citers import ask_each, citers
 from efface.shard.writes.updates import with_detail
@@ -211,10 +212,11 @@ async def run_nightly(primary: Primary) -> NoReturn:
     """The log has the last night that was done. So one that passes in an outage, or fails, is made up for at once."""
     env, shard = primary.env, primary.replica.number
     state, looked_ms, begun, seen = primary.state, env.wall_ms(), None, 0
-    owed: dict[bytes, None] = {}
+    owed, retention = dict[bytes, None](), NightlyRetention(primary)
     while True:
         nightly_at, now_ms = env.settings.nightly_at, env.wall_ms()
         was_at, done_ms = state.nights.get(shard, ("", 0))
+        await attempt(retention.note_upgrade())
         with suppress(Unavailable):
             if nightly_at != was_at:  # no night from before the change is owed
                 await primary.propose(c.NightsDone(shard, nightly_at, looked_ms, state.position))
@@ -225,13 +227,16 @@ async def run_nightly(primary: Primary) -> NoReturn:
                     await primary.writable()
                     begun, owed = night, dict.fromkeys(primary.replica.tenants())
                     owed.pop(env.digests.tenant(PROBE_TENANT), None)
+                    retention.owe(owed)
                 arrivals = state.arrivals.get(shard, {}).items()
                 late = {tenant: at for tenant, (its_ms, at) in arrivals if _night(nightly_at, its_ms) < night}
                 if is_due or late:
                     owed |= {tenant: None for tenant, at in late.items() if at > seen}
+                    retention.owe(tenant for tenant, at in late.items() if at > seen)
                     seen = state.position
+                    await retention.run()  # first, so that no summary is made of what is due
                     await _condense_each(primary, owed)
-                    if not owed:
+                    if not owed and retention.is_done:
                         await primary.propose(c.NightsDone(shard, nightly_at, now_ms, seen))
             looked_ms = now_ms
         await asyncio.sleep(CHECK_S)

@@ -101,11 +101,13 @@ async def _tell(
 
 
 def _unchecked_reload(slice_: Slice) -> int:
-    """The position at which a slice with recipes began again, until it has made up for that. Otherwise 0."""
+    """The position at which a slice with artifacts began again, until it has made up for that. Otherwise 0."""
     state = slice_.context.state
     reloaded_at = state.losses.reloaded_at.get(slice_.shard, 0)
-    can_rebuild = slice_.catalog.recipes and not state.tenants[slice_.tenant].gone
-    return reloaded_at if can_rebuild and reloaded_at > watermark_of(slice_, REFRESHED_KEY) else 0
+    known, catalog = state.tenants[slice_.tenant], slice_.catalog
+    may_lack_cascades = catalog.artifacts and len(known.shards) > 1 and state.version >= 7
+    is_concerned = (catalog.recipes or may_lack_cascades) and not known.gone
+    return reloaded_at if is_concerned and reloaded_at > watermark_of(slice_, REFRESHED_KEY) else 0
 
 
 async def _report_all(primary: Primary, tenant: bytes, request: str) -> None:

@@ -142,13 +142,22 @@ class Publishing:
 
     def __init__(self) -> None:
         self._turns: dict[bytes, Turns] = {}
+        self._working: dict[asyncio.Event, bytes] = {}  # the tenant of each post that has its turn
+
+    async def finished(self, tenant: bytes) -> None:
+        """Returns once those of its posts have ended that have their turns now."""
+        for ended in [ended for ended, its in self._working.items() if its == tenant]:
+            await ended.wait()
 
     @asynccontextmanager
     async def turn(self, tenant: bytes, first_key: bytes) -> AsyncIterator[None]:
-        turns = self._turns.setdefault(tenant, Turns())
+        turns, ended = self._turns.setdefault(tenant, Turns()), asyncio.Event()
         try:
             async with turns.turn(tenant, first_key, WORKING_BYTES // PUBLISHERS, False):
+                self._working[ended] = tenant
                 yield
         finally:
+            self._working.pop(ended, None)
+            ended.set()
             if turns.is_idle:
                 self._turns.pop(tenant, None)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from efface.api.schemas import WriteStatus
 from efface.base.digests import united
 from efface.base.errors import Refused
-from efface.base.items import Item, Kind, artifact_detail
+from efface.base.items import Cascade, Head, Item, Kind, artifact_detail
 from efface.base.tasks import attempt_all, paced
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.shard import calls
@@ -23,7 +23,7 @@ from efface.shard.spread.strays import is_dropped
 from efface.shard.spread.stubs import anonymised
 from efface.shard.writes.parents import parents_of
 from efface.shard.writes.posted_versions import unpacked
-from efface.shard.writes.updates import body_of
+from efface.shard.writes.updates import body_of, cascade_in, with_cascade
 
 DESCRIBE_KEYS = 1024
 
@@ -150,10 +150,22 @@ def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dea
                 continue
             number = last_number = last_number + 1
             group = new
+            if cascade := cascade_in(source):
+                source = with_cascade(source, cascade._replace(is_unswept=False))
         else:
             number, subjects, group = old.number, united(old.subjects, subjects), changed
             if (version, subjects, Kind.REMOTE_RECORD) == (old.version, old.subjects, old.kind):
                 continue
+            source = _with_own_cascade(slice_, old, source)
         seqno += 1
         group.append(Item(replace(source.head, seqno=seqno, number=number, subjects=subjects), source.body))
     primary.put(slice_, sorted([*changed, *anonymised(slice_, new)], key=lambda item: item.head.seqno))
+
+
+def _with_own_cascade(slice_: Slice, old: Head, source: Item) -> Item:
+    """Each shard sweeps once for each such deletion, whatever the record's own has done (jobs/cascading.py)."""
+    told, unswept = cascade_in(source), old.key in (slice_.catalog.cascades or ())
+    own = cascade_in(slice_.stored(old.key)) if told or unswept or source.head.version < old.version else None
+    if told and not (own and own.version >= told.version):
+        return with_cascade(source, Cascade(told.version))
+    return with_cascade(source, own._replace(is_untold=False)) if own else source

@@ -24,7 +24,7 @@ from efface.engine.lineage.sources import declared_records
 from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.facts.items import replacement_by
-from efface.shard.jobs import changes, deleting, states, tallies
+from efface.shard.jobs import cascading, changes, deleting, states, tallies
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.homes import own_version
 from efface.shard.spread.remote_parents import RemoteParents
@@ -77,6 +77,8 @@ async def _publish_all(
     unpaused, fenced, unanswered = 0, set(call.earlier.fenced), set(call.earlier.unanswered)
     budget = WriteBudget(primary, call.tenant)
     for at, sent in enumerate(call.drafts):
+        if not (tenant.gone or sent.deleted):
+            await cascading.before_post(primary, call.tenant)
         if tenant.gone:
             return [("erased", None)] * len(call.drafts)
         slice_ = primary.slice(call.tenant)
@@ -206,10 +208,17 @@ def _publish(
             facts.append(replacement_by(replace(item.head, seqno=item.head.seqno + len(facts))))
         writes = fence.with_write(writes_of(item), item.head.seqno + len(facts) + len(items), draft.write_digest)
         items.append(with_detail(item, writes=writes))
+    if not draft.recipe and primary.state.version >= 7:
+        items[-1] = with_detail(items[-1], posted_s=_minute_now_s(primary))
     item = changes.store(primary, slice_, items, len(facts))[-1]
     primary.facts.note(slice_.tenant, facts)
     fence.passed([item])
     return "stored", item.head.version if item.head.chunks else None
+
+
+def _minute_now_s(primary: Primary) -> int:
+    """A clock that is far behind must not make a new artifact due for retention."""
+    return max(primary.env.wall_ms(), primary.state.retention.last_ms) // 60_000 * 60
 
 
 def _undoes_nothing(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> bool:
@@ -261,7 +270,9 @@ def _writes_of(slice_: Slice, key: bytes) -> Writes:
 def _repeats(old: Item, new: Item) -> bool:
     before, after = body_of(old), body_of(new)
     was, now = artifact_detail(before.detail), artifact_detail(after.detail)
-    unmarked = replace(without_job(was), read=now.read, records=None, ancestors_since=0, is_sound=now.is_sound)
+    unmarked = replace(
+        without_job(was), read=now.read, records=None, ancestors_since=0, is_sound=now.is_sound, posted_s=0
+    )
     if (declared_records(old), before.label, unmarked) != (
         declared_records(new),
         after.label,

@@ -5,7 +5,7 @@ from collections.abc import Container, Mapping
 from msgspec.structs import replace
 
 from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, united, unpack
-from efface.base.items import Head, Item, record_detail
+from efface.base.items import Cascade, Head, Item, record_detail
 from efface.base.row_keys import key_text, life_in, packed_birth
 from efface.bundle.facts import Fact
 from efface.cluster.control.links import Links
@@ -243,6 +243,8 @@ class Plan:
         key, terms = sent.item.head.key, sent.terms
         if terms.patch or terms.redact or terms.register or terms.if_version or len(self._given[key]) > 1:
             return False
+        if terms.cascade:
+            return False
         return not (key in self.redacted or key in self._forgotten or key in self._outlived)
 
     def _create(self, sent: Draft) -> calls.Outcome:
@@ -298,13 +300,17 @@ class Plan:
         if relists or (key in self._forgotten and makes_content and lacking.keys() - event.subjects.values()):
             self._relisted[key] = None
         is_changed = bool(lacking) or copy.is_changed_by(after)
+        if cascades := sent.terms.cascade and is_write and LIFE not in after.values:
+            is_changed = cascades = is_changed or not copy.has_cascaded  # other shards learn of it by the version
         copy.subjects |= lacking
         copy.is_written |= is_write or is_changed
         if is_write:
             copy.given = with_parts(copy.given, None if event.is_whole else event.values)
         if copy.seqno and copy.record and not copy.is_living and LIFE in after.values:
-            self._undone[key] = deletion_in(copy.record, key, copy.version, b"".join(copy.subjects))
+            self._undone[key] = deletion_in(copy.record, key, copy.version, b"".join(copy.subjects), copy.cascaded)
         self._take(copy, after, sent.terms, is_changed)
+        if cascades:
+            copy.cascaded, copy.has_new_cascade = copy.version, True
 
     def _take(self, copy: WorkingCopy, after: Record, terms: calls.Terms, is_changed: bool) -> None:
         self._seqno += 1  # for a repeat too, or an earlier write that was held up could still land over it
@@ -337,6 +343,8 @@ class Plan:
             draft = copy.draft(key, old)
             if copy.given is not None and CHUNKS not in copy.given and self._awaits_text(key):
                 draft = with_detail(draft, awaits_text=True)
+            if copy.has_new_cascade:
+                draft = with_detail(draft, cascade=Cascade(copy.cascaded, is_untold=len(self._tenant.shards) > 1))
             if not old:
                 record = self._reviser.created(draft, version, key in self._outlived)
             elif copy.is_written:

@@ -11,6 +11,7 @@ from efface.base.items import (
     SET_ASIDE,
     ArtifactDetail,
     Body,
+    Cascade,
     Chunk,
     Item,
     Kind,
@@ -131,6 +132,7 @@ def over(old: Item, draft: Item, version: int, may_have_descendants: bool, now_m
         undone=now.undone,
         awaits_text=now.awaits_text,
         same_text=now.same_text if is_rewritten else was.same_text,
+        cascade=now.cascade or was.cascade,
     )
     if may_have_descendants and len(detail.set_aside) < len(set_aside):
         detail = replace(detail, unreported=True, retried=old.head.seqno)
@@ -200,8 +202,20 @@ def edit_in(item: Item) -> RemoteDetail:
     if item.head.kind is Kind.RECORD:
         own = record_detail(detail)
         revision = _rewritten_revision(body_of(item), own) or 0
-        return RemoteDetail(own.rewritten, own.unreported, revision, own.undone, own.same_text, own.awaits_text)
+        edit = own.rewritten, own.unreported, revision, own.undone, own.same_text, own.awaits_text
+        return RemoteDetail(*edit, own.cascade and own.cascade._replace(is_untold=False))
     return source_detail(detail) if detail else NO_EDIT
+
+
+def cascade_in(item: Item) -> Cascade | None:
+    """Of a record or a remote record."""
+    return record_detail(body_of(item).detail).cascade if item.head.kind is Kind.RECORD else edit_in(item).cascade
+
+
+def with_cascade(item: Item, cascade: Cascade) -> Item:
+    if item.head.kind is Kind.RECORD:
+        return with_detail(item, cascade=cascade)
+    return Item(item.head, replace(body_of(item), detail=encode_detail(replace(edit_in(item), cascade=cascade))))
 
 
 def rewritten_in(item: Item) -> int:

@@ -28,12 +28,20 @@ class WorkingCopy:
         self.given: tuple[Part, ...] | None = ()  # the parts that its events have given, unless that is all
         detail = record_detail(body_of(stored).detail) if stored else None
         self.writes: Writes = detail.writes if detail else ()
+        self.cascaded = detail.cascade.version if detail and detail.cascade else 0  # as in `Cascade`
+        self.has_new_cascade = False
+        self._rewritten = detail.rewritten if detail else 0
         # At most. A marker's hidden `meta` has not been measured.
         self._meta_bytes = META_BYTES if stored and stored.head.deleted else len(detail.meta) if detail else 0
 
     @property
     def is_living(self) -> bool:
         return self.record is not None and LIFE in self.record.values
+
+    @property
+    def has_cascaded(self) -> bool:
+        """Whether what is stored is a marker whose deletion has had `cascade`."""
+        return bool(self.stored and self.stored.head.deleted) and 0 < self.cascaded >= self._rewritten
 
     def draft(self, key: bytes, over: Item | None) -> Item:
         """All that the record is to hold."""

@@ -7,7 +7,7 @@ from functools import partial, reduce
 from msgspec.structs import replace
 
 from efface.base.digests import united
-from efface.base.items import Item, record_detail
+from efface.base.items import Cascade, Item, record_detail
 from efface.base.tasks import paced
 from efface.shard.writes.drafts import record_in, whole_draft
 from efface.shard.writes.events import LIFE, UNORDERED, Part, Record, Stamp
@@ -94,5 +94,8 @@ def _as_item(record: Record, subjects: bytes, sides: Sequence[Item], version: in
     record = replace(record, subjects={name: b"" for detail in details for name in detail.subjects})
     draft = whole_draft(record, latest.head.key, body_of(latest).id, subjects, latest)
     item = over(latest, draft, version, is_edited, max(detail.deleted_ms for detail in details))
+    if cascades := [detail.cascade for detail in details if detail.cascade]:  # either side may lack its sweep
+        is_shared = len({each.version for each in cascades}) == 1 and len(cascades) == len(details)
+        item = with_detail(item, cascade=max(cascades) if is_shared else Cascade(max(cascades).version, is_untold=True))
     item = with_detail(item, united_from=details[0].united_from or latest.head.version)
     return with_detail(item, rewritten=version if is_edited else details[0].rewritten, unreported=True)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from efface.base.digests import united
-from efface.base.items import Head, Item, Kind, RemoteDetail, artifact_detail, record_detail
+from efface.base.items import Cascade, Head, Item, Kind, RemoteDetail, artifact_detail, record_detail
 from efface.cluster.control.model import Tenant
 from efface.engine.catalog import TERM_SHIFT, VERSIONS_A_TERM
 from efface.engine.lineage.sources import retaining
@@ -214,7 +214,8 @@ def _is_cut(item: Item) -> bool:
 
 def _edit(item: Item) -> RemoteDetail:
     edit = edit_in(item) if item.body and item.head.kind in (Kind.RECORD, Kind.REMOTE_RECORD) else NO_EDIT
-    return RemoteDetail(edit.rewritten, edit.unreported) if edit.rewritten or edit.unreported else NO_EDIT
+    cascade = edit.cascade and Cascade(edit.cascade.version)
+    return NO_EDIT if (kept := RemoteDetail(edit.rewritten, edit.unreported, cascade=cascade)) == NO_EDIT else kept
 
 
 def _offer(best: Choices, found: Choice) -> None:

@@ -14,13 +14,25 @@ from msgspec import Struct
 from efface.base.errors import LaterFormat
 from efface.base.versions import SPOKEN
 from efface.bundle.tail import link_of as link_of
-from efface.cluster.control.commands import admin, erasures, keys, nodes, recovery, shards, snapshots, tenants, upgrade
+from efface.cluster.control.commands import (
+    admin,
+    erasures,
+    keys,
+    nodes,
+    recovery,
+    retention,
+    shards,
+    snapshots,
+    tenants,
+    upgrade,
+)
 from efface.cluster.control.commands.admin import *
 from efface.cluster.control.commands.base import *
 from efface.cluster.control.commands.erasures import *
 from efface.cluster.control.commands.keys import *
 from efface.cluster.control.commands.nodes import *
 from efface.cluster.control.commands.recovery import *
+from efface.cluster.control.commands.retention import *
 from efface.cluster.control.commands.shards import *
 from efface.cluster.control.commands.snapshots import *
 from efface.cluster.control.commands.tenants import *
@@ -38,6 +50,7 @@ Command = (
     | recovery.RecoveryCommand
     | snapshots.SnapshotCommand
     | upgrade.UpgradeCommand
+    | retention.RetentionCommand
 )
 
 # No restore or fork may take these back.

@@ -1,0 +1,1 @@
+"""Deleting what a tenant's rules of retention have made due."""
