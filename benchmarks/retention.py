@@ -2,8 +2,8 @@
 
 python benchmarks/retention.py [--records 1000000] [--shards 1] [--tenants 0]
 
-A tenth of the records are due, and an answer quotes one in ten of those. With `--tenants`, the nightly run is timed over
-so many tenants of ten records each, and otherwise a dry run and two runs over one large tenant.
+A tenth of the records are due, and an answer quotes one in ten of those. With `--tenants`, the nightly run is timed
+over so many tenants of ten records each, and otherwise a dry run and two runs over one large tenant.
 """
 
 import argparse

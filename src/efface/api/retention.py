@@ -56,7 +56,7 @@ class PutRetention(Request):
 
     `dry_run`: store nothing, and count what a run would delete now. `paged` and `cursor` are then as for a run."""
 
-    rules: Annotated[list[Rule], Meta(max_length=RULES)] = []
+    rules: Annotated[list[Rule], Meta(max_length=RULES)] = msgspec.field(default_factory=list)
     artifacts_after_days: Days | None = None
     dry_run: bool = False
     paged: bool = False

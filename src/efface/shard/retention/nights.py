@@ -31,7 +31,7 @@ class NightlyRetention:
         """Artifacts from before it have no time of their own."""
         retention, primary = self._state.retention, self._primary
         if retention.has_undated_artifacts and not retention.first_ms and primary.replica.number == 0:
-            await primary.propose(c.RetentionRan(await agreed_ms(primary.env, self._state)))
+            await primary.propose(c.RetentionRan(await agreed_ms(primary.env, self._state), None, {}))
 
     async def run(self) -> None:
         """A tenant that fails stays owed, and the next call goes on where it has stopped."""

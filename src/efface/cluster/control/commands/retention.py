@@ -32,8 +32,8 @@ class RetentionRan(Base):
 
     since: ClassVar[int] = 7
     at_ms: int  # as in `SetRetention`
-    shard: int | None = None  # None for a run over all of a tenant's
-    counts: dict[bytes, Expired] = {}  # by tenant
+    shard: int | None  # None for a run over all of a tenant's
+    counts: dict[bytes, Expired]  # by tenant
 
 
 RetentionCommand = SetRetention | RetentionRan
