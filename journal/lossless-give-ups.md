@@ -36,6 +36,7 @@ None was timed against another.
 
 - Folding the entries while a mirror was away would have written a gap into the binder, which only a serving primary can fill. So a mirror's short outage would have
   needed an operator. An unproven shard now folds only a whole log.
+- The binder's count was taken to show any old copy, but [it goes back with the whole bundle](bugs/older_bundle_passed_for_proof.md).
 - A holder that owes a merge kept that doubt after its revocation, so its shard never forgot a marker again. That was so after every regrouping too.
 
 ## What is left

@@ -399,6 +399,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## Damage was believed, or could not be mended
 
+- [An older copy of the bundle passed for proof that a lost shard lacked no write](older_bundle_passed_for_proof.md)
 - [One unreadable sector restarted a node for ever](bad_sector_crash_loop.md)
 - [One flipped bit in the bundle's log refused every restore](damaged_log_part.md)
 - [One flipped bit in `bundle-position` refused every restore](damaged_position_note.md)

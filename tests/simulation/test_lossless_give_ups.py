@@ -12,7 +12,7 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import insist
 from efface.bundle.facts import binder_of, items_key, sheet_of
 from efface.placement.lost import LEAST_LOST_S
-from efface.shard.facts import carbons, completeness, replay
+from efface.shard.facts import carbons, completeness, replay, upkeep
 from efface.shard.replication.recruiting import RESTART_S
 from efface.snapshots.restore.loading import Loader
 from tests.set_up import need
@@ -200,6 +200,23 @@ async def is_silent_about(shop, gap: str) -> bool:
     return not await says(shop, gap)
 
 
+@pytest.mark.usefixtures("early_checkpoints")
+@simulated(**SEVEN)
+async def test_a_bundle_that_goes_back_to_an_older_copy_proves_nothing(shop):
+    await write_around_a_snapshot(shop)
+    older = dict(shop.bundle.objects)
+    await shop.store(record("last", "text"))
+    await checkpoint(shop)
+    await asyncio.sleep(upkeep.TIDY_S)
+    machines = switch_off(shop)
+    shop.bundle.objects.clear()
+    shop.bundle.objects.update(older)
+    assert await within(LONG_S, lambda: says(shop, completeness.NO_BINDER)) and has_keys(shop, machines)
+    for machine in machines:
+        machine.start()
+    assert await within(60, lambda: shop.has_text("last", "text"))
+
+
 @pytest.mark.parametrize("is_late", [False, True])
 @simulated(bundle_mirrors="/mirror", **SEVEN)
 async def test_a_write_that_only_a_mirror_has_is_waited_for(shop, is_late):
@@ -327,6 +344,8 @@ async def lose_a_shard_under_faults(clients):
 
     await asyncio.gather(workload.run(3 * FAULT_PHASE_S), faults.run(3 * FAULT_PHASE_S), lose())
     await workload.finish()
+    for name in [name for name, erasure in clients.history.erasures.items() if not erasure.id]:
+        await clients.erase(name)  # each fault takes the bare majority, and `settle` repeats them one at a time
     await settle(clients, workload.recipes, RECOVERY_S)
     clients.counts["given_up"] += len(world.etcd.state.losses.reloaded_at)
 

@@ -24,6 +24,7 @@ class BundleState(Struct):
     adopted_terms: list[int] = []  # each shard's term then. A binder of that term or an earlier one may be old
     moved_at: int = 0  # the position at which a move last began or ceased to switch
     mirrors: Mirrors = field(default_factory=Mirrors)
+    binder_counts: dict[int, int] = {}  # by shard: the highest that its binder is known to have had
 
     @property
     def placed_at(self) -> int:
@@ -62,6 +63,7 @@ class BundleState(Struct):
                 self.holds = max(self.holds, command.position)
             case c.BinderMade():
                 self.binders.setdefault(command.shard, position)
+                self.binder_counts[command.shard] = max(command.count, self.binder_counts.get(command.shard, 0))
             case c.BinderKey():
                 keys = self.signers_of(command.shard)
                 keys = keys[keys.index(command.found) :] if command.found in keys else keys

@@ -120,7 +120,7 @@ class Binding:
 
     async def _read(self, shard: int) -> tuple[Binder | None, str | None]:
         """With its tag. An old copy has a gap."""
-        count = (await self._read_count(shard))[0]
+        count = max(self._logged_count(shard), (await self._read_count(shard))[0])
         binder, stored = await self._read_signed(shard)
         if stored and not binder:
             self.note_damage(binder_of(shard))
@@ -211,6 +211,14 @@ class Binding:
             data = seal_count(self.access.bundle, self._shard, count)
             tag = await self.access.write(self._shard, count_of(self._shard), data, tag)
             noted, tag = self._counted = (count, tag) if tag else await self._read_count(self._shard)
+
+    def _logged_count(self, shard: int) -> int:
+        return self._state.bundle.binder_counts.get(shard, 0)
+
+    async def log_count(self) -> None:
+        """The bundle's own count goes back with a copy of the whole bundle, and a lost shard has no replica to tell."""
+        if self.held.count > self._logged_count(self._shard):
+            await self.propose(c.BinderMade(self._shard, self.held.count))
 
     def note_damage(self, name: str) -> None:
         self._replica.env.notices.warning("facts_damaged", f"found {name} damaged in the recovery bundle")
@@ -312,4 +320,4 @@ class Binding:
         if is_lost or (found and found.writer != self._mark and (found.term >= self._term or self.is_claimed)):
             await self.propose()
         self._tag, self._index = tag, Index()
-        return found or Binder(has_gap=is_lost, count=self._counted[0])
+        return found or Binder(has_gap=is_lost, count=max(self._counted[0], self._logged_count(self._shard)))

@@ -33,6 +33,8 @@ async def keep_facts(primary: Primary) -> None:
         if primary.facts.binding.held.has_gap:
             await _fill_gap(primary)
         await primary.facts.carbons.tidy(checkpoints.save)
+        if primary.facts.carbons.are_needed:
+            await primary.facts.binding.log_count()
         await sheets.sort()
 
     async def follow_bundle() -> None:

@@ -33,6 +33,7 @@ class BinderMade(Base):
     since = 5
 
     shard: int
+    count: int = 0  # and one with a lower count is an old copy
 
 
 class BundleAdopted(Base):
