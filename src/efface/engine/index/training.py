@@ -22,8 +22,9 @@ def lists_for(rows: int, code: Code) -> int:
         return 0
     # Wide centroids cost more to train and to consult, so there are fewer of them.
     lists = (3 if code.dim <= 128 else 2.2) * math.sqrt(rows)
-    if lists <= MOST_FLAT_LISTS:
-        return LANES * math.ceil(lists / LANES)
+    # With few groups a search ranks all their lists, which for wide vectors costs more than the lists save.
+    if lists <= MOST_FLAT_LISTS * (1 if code.dim <= 128 else 1.5):
+        return min(MOST_FLAT_LISTS, LANES * math.ceil(lists / LANES))
     # Only a few groups of them are consulted, so there can be more.
     unit: int = LANES * lib.GROUP_LISTS
     most: int = lib.MAX_LISTS

@@ -308,6 +308,8 @@ INLINE void score_with(const char *arena, const Lanes *blocks, size_t count, uin
     size_t words = padded(dim) / 32, lines = 1 + abreast * words, lead = 128 / lines + 1;
     Scale scale = scale_for(probe, dim, bits, abreast == bits ? 1 : 2 * 1.109f); /* signs alone make a shorter vector */
     int32_t offset = ((1 << abreast) - 1) * probe->magnitude;
+    FOR(b, cold ? count : 0) /* one line of each page, so that the pages are looked up side by side */
+        if (!b || blocks[b] >> 28 != blocks[b - 1] >> 28) __builtin_prefetch(arena + (blocks[b] >> 16));
     FOR(b, cold ? MIN(lead, count) : 0) fetch_codes(arena + (blocks[b] >> 16), LINE * lines - 1, abreast);
     FOR(b, count) {
         const char *block = arena + (blocks[b] >> 16), *line = block;
