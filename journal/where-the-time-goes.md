@@ -275,3 +275,24 @@ The runs take 1.5 times the least wall time, and 4 to 6 times the least CPU time
   hundreds of milliseconds while half of the machine is idle.
 - **A hot record's writes queue.** The help desk's write p99 was 0.8 s when calm and 1.6 s in the burst, and its busiest store used 35 CPU-s against a median of 15.
 - **A write's cost is flat Python** ([the profile](write-cuts.md)), and takes as many cores on the help desk as its searches do.
+
+## What 13,000 would take
+
+It allows 311 CPU-s for the 4.05 million searches. "Now" is [one run on a crowded machine](batch-interval.md) with the newer processor, after
+[the scan was cut](signs-first.md). The last column is an estimate.
+
+| Part | Now, CPU-s | Would have to cost | By |
+| --- | --- | --- | --- |
+| The index | 127, or 31 µs a search | 69, or 17 µs | Fresh lists, and two searches that take turns in the kernel |
+| A search's Python and libraries | 134, or 33 µs | 16, or 4 µs | No object for a search |
+| Linux, for a search | 65, or 16 µs | 57, or 14 µs | One `recv` and one `send` cost that much |
+| The burst in the serving processes | 65 | 15 | Fewer stalls, and erasures that share their rounds |
+| Writes and idling in the stores | 89 | 45 | Half the Python of a write |
+| The burst in the stores | 120 | 70 | Rebuilds that are prepared once |
+| The log, the coordinator, etcd and the rest | 63 | 39 | |
+| **All** | **663** | **311** | |
+
+No part can do it alone: free searches would give 12,000. **The redesign with the most to give is a native loop from the socket to the index and back,** for searches
+whose head and template are known. Python would then judge each distinct token and tenant once a batch, and see no single search. [A trial](prepared-searches.md#prepared-searches) of
+part of that took 0.73 of the CPU with 109 lines of C. To serve TLS too it must call OpenSSL, which the build may not link, and the native code has no room left for it. With it alone
+the figure would be about 7,400, so writes and the burst must be halved as well.

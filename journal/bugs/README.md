@@ -712,6 +712,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## A rule was too wide
 
+- [One slow erasure made searches dearer for a second](slow_erasure_shortens_batches.md)
 - [A move that was tried in an outage of the bundle stopped all erasures](move_in_outage_stops_erasures.md)
 - [A restored cluster took no snapshot in a place that it had abandoned earlier](bundle_back_after_restore.md)
 - [A copy of the bundle from before a restore stopped all completions](bundle_from_before_restore.md)
