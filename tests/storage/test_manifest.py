@@ -114,3 +114,45 @@ def test_the_thread_of_a_cancelled_sync_neither_lowers_a_count_nor_brings_a_segm
         assert Manifest(disk, MANIFEST).slots(TENANT) == {2: 5, 3: 6}
 
     asyncio.run(scenario())
+
+
+def neighbours(disk: MemoryDisk) -> list[SegmentStore]:
+    manifest = Manifest(disk, MANIFEST)
+    stores = [SegmentStore(disk, f"s{n}", Cipher(None), listing=Listing(manifest, bytes([n]) * 16)) for n in range(3)]
+    for store in stores:
+        list(store.load())
+    return stores
+
+
+async def with_unsynced_item(disk: MemoryDisk) -> list[SegmentStore]:
+    for store in (stores := neighbours(disk)):
+        store.put(items(range(1, 2)))
+        await store.sync()
+        store.put(items(range(2, 3)))
+    return stores
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_slices_that_are_synced_together_share_one_sync_of_the_manifest(seed):
+    stores = await with_unsynced_item(disk := MemoryDisk(seed))
+    before = disk.syncs
+    await SegmentStore.sync_together(stores)
+    for store in stores:
+        await store.sync()
+    assert disk.syncs - before == len(stores) + 1
+    disk.power_loss()
+    assert [(len(store), store.damaged) for store in neighbours(disk)] == [(2, False)] * len(stores)
+    assert [list(Manifest(disk, MANIFEST).slots(bytes([n]) * 16).values()) for n in range(3)] == [[2]] * 3
+
+
+@pytest.mark.parametrize("seed", range(4))
+async def test_a_failure_in_a_shared_sync_is_raised_by_its_own_slice_alone(seed):
+    failing, *others = stores = await with_unsynced_item(disk := MemoryDisk(seed))
+    disk.failing_syncs = 1
+    await SegmentStore.sync_together(stores)
+    with pytest.raises(OSError):
+        await failing.sync()
+    for store in others:
+        await store.sync()
+    disk.power_loss()
+    assert [len(store) for store in neighbours(disk)[1:]] == [2] * len(others)
