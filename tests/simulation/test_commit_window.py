@@ -1,4 +1,4 @@
-"""A steady stream of small writes is committed in groups, and callers that wait for each reply are not slowed."""
+"""A steady stream of small writes is committed in groups, and callers that wait for each reply are slowed little."""
 
 import asyncio
 import itertools
@@ -27,8 +27,7 @@ def note_batches(shop: Tenant) -> list[int]:
 
 
 @simulated()
-async def test_writes_that_come_by_themselves_share_their_commits(shop, monkeypatch):
-    monkeypatch.setattr(commit_window, "SLOTS_A_CYCLE", 4)
+async def test_writes_that_come_by_themselves_share_their_commits(shop):
     tenants, rng = [shop.other(f"t{number}") for number in range(3)], random.Random(0)
     for tenant in tenants:
         await tenant.store(record("first", "text"))
@@ -56,33 +55,34 @@ async def test_a_record_that_several_nodes_write_is_fenced_hardly_more_for_the_w
         await asyncio.gather(*writes)
         return sum(tries) / 150
 
-    monkeypatch.setattr(commit_window, "SLOTS_A_CYCLE", 4)
     with_window = await tries_a_write()
     monkeypatch.setattr(commit_window, "LEAST_IN_TRIAL", 1000)
     assert with_window < 1.2 * await tries_a_write()
 
 
-@pytest.mark.parametrize(("callers", "least_share"), [(1, 1.0), (4, 0.9)])
-def test_callers_that_wait_for_each_reply_keep_their_rate(callers, least_share):
-    async def count_writes(window: commit_window.CommitWindow | None) -> int:
+@pytest.mark.parametrize("early_s", [0.05, 0.3])
+@pytest.mark.parametrize(("callers", "shards", "least_share"), [(1, 1, 1.0), (4, 1, 0.9), (3, 8, 0.7), (16, 8, 0.85)])
+def test_callers_that_wait_for_each_reply_keep_most_of_their_rate(callers, shards, least_share, early_s):
+    async def count_writes(windows: list[commit_window.CommitWindow]) -> int:
         async def keep_writing() -> None:
             while loop.time() < ends_s:
-                if window and (released := window.arrive([])):
+                if (window := windows and rng.choice(windows)) and (released := window.arrive([])):
                     await released
                 await asyncio.sleep(0.02)
                 next(count)
                 if window:
                     window.leave(0.02)
 
-        loop, count = asyncio.get_running_loop(), itertools.count()
+        loop, count, rng = asyncio.get_running_loop(), itertools.count(), random.Random(0)
         ends_s = loop.time() + 2 * CYCLE_S + 0.01
         await asyncio.gather(*(keep_writing() for _ in range(callers)))
         return next(count)
 
     async def script(_):
         clock = asyncio.get_running_loop().time
-        window = commit_window.CommitWindow(lambda: int(1000 * clock()))
-        windowed, plain = await asyncio.gather(count_writes(window), count_writes(None))
+        zero_s = clock() + early_s - CYCLE_S / 2  # they begin so long before a slot does
+        windows = [commit_window.CommitWindow(lambda: int(1000 * (clock() - zero_s))) for _ in range(shards)]
+        windowed, plain = await asyncio.gather(count_writes(windows), count_writes([]))
         assert windowed >= least_share * plain
 
     simulated(nodes=1)(script)()
