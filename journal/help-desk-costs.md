@@ -26,13 +26,17 @@ and a sync of the manifest. The shared sync was not timed by itself, since it do
 | 50 ms | 10.0, 8.8, 9.4 | 58; 141 |
 | **100 ms** | 9.4, 7.8, 7.8 | 106; 239 |
 
-The first turn begins before the window does. The longer window also merges more updates of a hot record. This is a trade: the job counts CPU, and sets no
-limit on a write's latency. Two kinds of caller must not pay for it.
+In the end, against the code from before this page, three turns took 11.6, 10.7 and 10.8 ms before, and **7.8, 7.2 and 7.2** after. Their p50 was 14 ms before and 102 after.
+
+The table's first turn began before the window did. The longer window also merges more updates of a hot record. This is a trade: the job counts CPU, and sets no
+limit on a write's latency. Three kinds of write must not pay for it.
 
 - **Callers that wait for each reply** would fall to a tenth of their rate. A primary cannot tell them from independent ones by their gaps, since the next call may go to
   any shard or come after a call of a model. So it measures: half a second in ten has no window, and the window is dropped if the rate then falls by 30%. All
   primaries take those times from the wall clock, or one's window would slow the callers during another's trial.
   A new stream has its trial at once. Letting any steady slot be a trial failed: each shard took the rate that the others had lowered for its own mark, and callers lost half.
+- **New records behind a bucket** should take 70 ms at the median, and have none to spare. A test of a held-up bucket showed 208 ms where it allows 150. Such a write
+  now ends the window, and takes the waiting ones along. So a cluster on a bucket gains less, which was not timed.
 - **Several senders of one record.** The fence passes one in each round trip, and we had overlooked that the window lengthens that. In the simulation it took
   a record with 25 writes a second from 1.8 tries a write to 4.4. Now a record that has just been fenced passes the window.
 

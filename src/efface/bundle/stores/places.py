@@ -9,8 +9,12 @@ from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
 
 
+def is_bucket(place: str) -> bool:
+    return place.startswith("s3://")
+
+
 def open_store(place: str) -> ObjectStore:
-    if not place.startswith("s3://"):
+    if not is_bucket(place):
         return FolderStore(Path(place))
     from efface.bundle.stores.s3 import BucketStore  # a large library, which most clusters never need in memory
 

@@ -29,8 +29,8 @@ class CommitWindow:
         self._waiting: list[asyncio.Future[None]] = []
         self._timer: asyncio.TimerHandle | None = None
 
-    def arrive(self, records: Iterable[bytes]) -> asyncio.Future[None] | None:
-        """What a write of these is to wait for, if anything. `leave` must follow its end."""
+    def arrive(self, records: Iterable[bytes], is_hurried: bool = False) -> asyncio.Future[None] | None:
+        """What a write of these is to wait for, if anything. `leave` must follow. A hurried one ends the window."""
         if (slot := self._wall_ms() // SLOT_MS) != self._slot:
             self._begin_slot(slot)
         self._in_slot += 1
@@ -39,7 +39,7 @@ class CommitWindow:
         self._under_way += 1
         if self._contested and not self._contested.keys().isdisjoint(records):
             return None
-        if not self._is_in_use or len(self._waiting) + 1 >= ENOUGH_WRITES:
+        if is_hurried or not self._is_in_use or len(self._waiting) + 1 >= ENOUGH_WRITES:
             return self._end_window() if self._waiting else None
         loop = asyncio.get_running_loop()
         self._timer = self._timer or loop.call_later(WINDOW_S, self._release)
