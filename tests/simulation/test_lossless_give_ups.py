@@ -4,6 +4,7 @@ import asyncio
 import os
 from contextlib import contextmanager, nullcontext
 from dataclasses import replace
+from functools import partial
 from unittest.mock import AsyncMock, patch
 
 import pytest
@@ -13,6 +14,7 @@ from efface.base.tasks import insist
 from efface.bundle.facts import binder_of, items_key, sheet_of
 from efface.placement.lost import LEAST_LOST_S
 from efface.shard.facts import carbons, completeness, replay, upkeep
+from efface.shard.facts.saving import Saving
 from efface.shard.replication.recruiting import RESTART_S
 from efface.snapshots.restore.loading import Loader
 from tests.set_up import need
@@ -280,6 +282,31 @@ async def test_a_replica_that_returns_needs_no_snapshot_whose_place_hangs(shop):
             assert await within(30, lambda: shop.has_text("late", "text")) and await shop.has_text("early", "text")
 
 
+@simulated(nodes=7)
+async def test_replicas_that_return_late_bring_back_what_the_bundle_has_lost_without_a_trace(shop):
+    await begin(shop)
+    with patch.object(Saving, "_append", AsyncMock()):
+        await shop.store(record("late", "text"))
+    machines = switch_off(shop)
+    assert await within(RESTART_S + 30, lambda: is_back(shop)) and await shop.found("text") == ["early"]
+    machines[0].start()
+    assert await within(60, lambda: shop.has_text("late", "text"))
+
+
+@simulated(shards=2, **SEVEN)
+async def test_old_replicas_keep_their_keys_until_the_moved_records_are_loaded(shop):
+    await shop.store(*(record(f"r{number}", "text") for number in range(20)))
+    await shop.snapshot()
+    await shop.spread(2)
+    with patch.object(Loader, "_load_moved", side_effect=Unavailable("not yet")) as load:
+        machines = switch_off(shop, 1)
+        await reach("the rest to be loaded", lambda: load.called and shop.shards[1].trusted)
+        await asyncio.sleep(LONG_S)
+        assert all(machine.name in shop.shards[1].holders for machine in machines)
+    await reach("the load to end", lambda: is_back(shop))
+    assert len(await shop.found("text")) == 20
+
+
 @simulated(nodes=9, evict_after_s=5.0)
 async def test_a_second_loss_during_the_load_loses_nothing(shop):
     await begin(shop)
@@ -344,9 +371,11 @@ async def lose_a_shard_under_faults(clients):
 
     await asyncio.gather(workload.run(3 * FAULT_PHASE_S), faults.run(3 * FAULT_PHASE_S), lose())
     await workload.finish()
-    for name in [name for name, erasure in clients.history.erasures.items() if not erasure.id]:
-        await clients.erase(name)  # each fault takes the bare majority, and `settle` repeats them one at a time
-    await settle(clients, workload.recipes, RECOVERY_S)
+    ends_s = world.loop.now_s + RECOVERY_S
+    async with asyncio.timeout(RECOVERY_S):  # any fault takes a bare majority. `settle` would repeat these one by one
+        for name in [name for name, erasure in clients.history.erasures.items() if not erasure.id]:
+            await insist(partial(clients.erase, name))
+    await settle(clients, workload.recipes, ends_s - world.loop.now_s)
     clients.counts["given_up"] += len(world.etcd.state.losses.reloaded_at)
 
 
