@@ -60,7 +60,9 @@ A row is refined if its signs come within 2.8 deviations of the tenth best estim
 With 800 other queries the largest tenant got 0.971. The lowest cell of `experiments/recall_kinds.py` is 0.967, as before.
 
 **What it costs.** At 64 dimensions nothing is sifted, and the look-ups are slower than AVX-512's products. With all steps a search there takes
-0.95 to 0.96 of its time with AVX2, and 1.01 to 1.04 with AVX-512, where training and merging took 1.13 to 1.28 times as long. At 384 dimensions those were level.
+0.95 to 0.96 of its time with AVX2, and 1.01 to 1.04 with AVX-512, where training and merging took 1.13 to 1.28 times as long. At 384 dimensions those were level with AVX-512,
+and took 48 µs a record in place of 84 with AVX2. Averaging a list now reads it row by row: in one crowded run a purge took up to a tenth longer and an inspection a fifth,
+measured against the time to hide rows. That is about 1 CPU-s of a burst.
 
 ## What failed
 

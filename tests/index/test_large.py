@@ -8,6 +8,9 @@ import pytest
 
 from efface.engine.index import runs
 from efface.engine.index.kernel import lib
+from efface.engine.index.lanes import Code
+from efface.engine.index.lists import MOST_FLAT_LISTS
+from efface.engine.index.training import lists_for
 from tests.index.harness import clustered, digest, numbered, record, unit
 
 LISTS = 2048
@@ -76,6 +79,19 @@ async def test_codes_rule_out_far_rows_and_no_near_one(node, rng, dim):
     node.add(numbered(vectors))
     assert node.recall(vectors, queries) >= 0.995
     assert node.reader.work.rescored < len(vectors) * len(queries) / 20
+
+
+@pytest.mark.parametrize("dim", [192, 193, 1000, 4096])
+async def test_each_row_is_found_by_its_own_vector_whatever_its_lane(node, rng, dim):
+    """Its product with its own code is the largest that 16 bits must hold."""
+    node.add(numbered(vectors := unit(rng.standard_normal((500, dim)))))
+    assert [node.ids(vector, k=1) for vector in vectors[:48]] == [[str(row)] for row in range(48)]
+    assert node.reader.work.rescored < 48 * 100
+
+
+def test_wide_lists_stay_flat_while_their_groups_would_be_too_few_to_skip():
+    counts = [lists_for(rows, Code.of(384)) for rows in range(100_000, 700_000, 10_000)]
+    assert counts == sorted(counts) and lists_for(400_000, Code.of(384)) == MOST_FLAT_LISTS < counts[-1]
 
 
 def test_keys_are_found_after_any_adds_and_hides(node, rng):
