@@ -147,7 +147,9 @@ class FileSpans:
             self._sectors = []
             return self.read(spans, _no_misses(spans))
         direct = self._opened(spans.paths, self._direct_files, os.O_DIRECT)
-        found, got = self._call(sectors[0], spans, self._opened(spans.paths, self._files, 0), room, direct=direct)
+        has_room = 2 * len(self._direct_files) < self._most_open  # to open each twice, which opening anew is not worth
+        files = self._opened(spans.paths, self._files, 0) if has_room else [self._files.get(p, -1) for p in spans.paths]
+        found, got = self._call(sectors[0], spans, files, room, direct=direct)
         if b"" in found:
             if {-errno.EINVAL, -errno.EPERM, -errno.ENOSYS}.intersection(got):
                 self._sectors = self._sectors and sectors[1:]
