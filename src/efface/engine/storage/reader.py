@@ -34,6 +34,7 @@ _SPARE_BYTES, _SHRINKING = 256, 16  # a first read that is far longer than all b
 _FIRST_READ_BYTES = BLOCK_BYTES + _SPARE_BYTES
 _MOST_FIRST_READ_BYTES = 20 << 10
 _BAD = InvalidTag, ValueError, IndexError, struct.error, msgspec.DecodeError
+_Open = Callable[[bytes, bytes, None], bytes]
 _MOST_PATHS = 1024
 _NO_BLOCK = Block(None, "", 0, 0, [])
 _BRIEF_BLOCK_BYTES = 1 << 17
@@ -109,12 +110,12 @@ class _Folders(dict[str, _Paths]):
 
 class ChunkReader:
     def __init__(self, files: Path | Disk | FileSpans, cipher: Cipher | Callable[[str], Cipher | None]) -> None:
-        """`cipher` may be asked for each folder, and lack one for now."""
+        """`cipher` may be asked for each folder, until it has one."""
         disk = RealDisk(files) if isinstance(files, Path) else files
         self._spans: SpanReader = disk if isinstance(disk, FileSpans) else DiskSpans(disk)
         self._cipher_of = (lambda _: cipher) if isinstance(cipher, Cipher) else cipher
         self._habits = defaultdict[str, _Habits](_Habits)  # by the first folder
-        self._paths_of = _Folders().__getitem__
+        self._paths_of, self._opens = _Folders().__getitem__, dict[str, _Open]()
         self.unwiped_buffers = self._spans.unwiped_buffers
 
     @classmethod
@@ -221,9 +222,15 @@ class ChunkReader:
         except _BAD:
             return list(map(_block_in, opened))
 
+    def _open_of(self, folder: str) -> _Open:
+        if (cipher := self._cipher_of(folder)) is None:
+            return lambda *_: b""
+        self._opens[folder] = cipher.open
+        return cipher.open
+
     def _opened(self, reads: Reads) -> list[bytes]:
         """Each block, or nothing for one that does not open."""
-        opens = [cipher.open if cipher else _open_with_no_key for cipher in map(self._cipher_of, reads.folders)]
+        opens = [self._opens.get(folder) or self._open_of(folder) for folder in reads.folders]
         try:
             return [
                 opens[source](raw[_NONCE], raw[PREFIX_BYTES : _length(raw)[0]], None)
@@ -241,11 +248,7 @@ def _longest_if_whole(blocks: list[bytes]) -> int:
     return max(lengths) if all(map(le, lengths, map(len, blocks))) else 0
 
 
-def _open_with_no_key(*_: bytes | None) -> bytes:
-    return b""
-
-
-def _opened_alone(open_: Callable[[bytes, bytes, None], bytes], raw: bytes) -> bytes:
+def _opened_alone(open_: _Open, raw: bytes) -> bytes:
     try:
         return open_(raw[_NONCE], raw[PREFIX_BYTES : _length(raw)[0]], None)
     except _BAD:
