@@ -186,6 +186,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Preparing the run of 2 billion chunks](large-run.md)
 - [Full cells, on one machine and on several](full-cells.md)
 - [Searches whose rows are on a cold disk](cold-reads.md)
+- [Fewer reads for a search on disk, and for one across nodes](fewer-reads.md)
 - [Figures of scale from before 0.2.0](earlier-scale-figures.md)
 - [What a lone erasure leaves on a node](packed-rows.md)
 

@@ -1,6 +1,7 @@
 # Searches whose rows are on a cold disk
 
 A batch's reads go in one call, and a search that must wait is parked. This replaced polling, which is told last.
+What a full cell then showed is in [fewer reads](fewer-reads.md), which changed the rounds, the descriptors and the direct reads below.
 
 ## The problem
 

@@ -70,7 +70,7 @@ def test_a_slice_is_read_past_the_cache_only_while_that_mostly_lacks_it(monkeypa
     reader = ChunkReader(disk, CIPHER)
     with monkeypatch.context() as patch:
         patch.setattr(disk, "read_cached", lambda *_: b"")
-        assert ways() == {True: 75, False: 5}
+        assert ways() == {True: 60, False: 20}
     assert ways() == {False: 80}
 
 

@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from efface.engine.index.hits import encode_hit, make_hit, with_meta
 from efface.engine.index.kernel import SIGNS, Pointer, ffi, lib
+from efface.engine.index.lanes import Code
 from efface.engine.index.payloads import ON_DISK
 from efface.engine.query import Query, TooLong
 from efface.engine.storage.reader import Reads, StoredChunk
@@ -26,9 +27,9 @@ _SOURCES = slice(7, None, 4 * _WORDS)  # among quarters of words
 ELSEWHERE = -1  # the source of a query's rivals
 _ROUND_READS = 400  # about two milliseconds
 _BRIEF_READS = 600
-# The first round has read all that is within the error of the last winner's estimate, which is mostly too high. So few
-# that are further below its true score than this share of the error can win (journal/cold-reads.md).
-_LATER_ERROR, _MANY_HITS = 0.75, 10
+# The shares of the codes' error within which rows are read: in the first round below the last winner's estimate, which
+# is mostly too high, and later below its true score. By the codes' bits: a scan of two has less recall to spare.
+_SHARES, _MANY_HITS = {2: (1, 0.75), 4: (0.85, 0.6)}, 10  # journal/fewer-reads.md
 _NONE = set[int]()
 _NO_RANK = -(1 << 63)
 _FOUNDS = ffi.typeof("Found[]")
@@ -109,9 +110,11 @@ class DiskRows:
         last, most = best[-1].rank if len(best) == wanted else _NO_RANK, max(2 * wanted, _ROUND_READS)
         place = wanted if error and not query.collapse else 2 * wanted  # with no error, estimates are upper bounds
         bar = max(last, lib.likely_last(listed, len(listed), [*map(_rank, best)], len(best), place))
-        later_error = error * _LATER_ERROR if wanted >= _MANY_HITS and not query.collapse else error
+        share, later_share = 1.0, 1.0
+        if found and wanted >= _MANY_HITS and not query.collapse:
+            share, later_share = _SHARES[Code.of(len(query.vector or b"") // 4).bits]
         while first < len(listed):
-            if not (count := lib.take_best(listed + first, len(listed) - first, most, bar, error)):
+            if not (count := lib.take_best(listed + first, len(listed) - first, most, bar, share * error)):
                 return best
             columns = words[_WORDS * first : _WORDS * (first + count)]
             asked = self._ask(columns.cast("B").cast("H")[_SOURCES].tolist(), columns[_PLACE::_WORDS].tolist())
@@ -120,7 +123,7 @@ class DiskRows:
             best = _best_of(best + self._scored(listed + first, asked, query, contenders, last), wanted, may_repeat)
             first += count
             bar = last = best[-1].rank if len(best) == wanted else _NO_RANK
-            most, error = min(2 * first, max(wanted, _ROUND_READS)), later_error
+            most, share = min(2 * first, max(wanted, _ROUND_READS)), later_share
         self.is_cut = len(listed) == lib.MAX_ON_DISK
         return best
 

@@ -38,8 +38,8 @@ _Open = Callable[[bytes, bytes, None], bytes]
 _MOST_PATHS = 1024
 _NO_BLOCK = Block(None, "", 0, 0, [])
 _BRIEF_BLOCK_BYTES = 1 << 17
-# A tenant that mostly misses the page cache is read past it, for less CPU. A few turns still try it, and fill it.
-_MOSTLY_MISSED, _TURNS_A_SAMPLE, _REMEMBERED_READS = 0.5, 16, 64
+# A tenant that mostly misses the page cache is read past it, for less CPU. Some turns go through it, to fill it.
+_MOSTLY_MISSED, _TURNS_A_SAMPLE, _REMEMBERED_READS = 0.5, 4, 64
 _PLACE_MASK = (1 << PLACE_BITS) - 1
 _OFFSET_MASK, _SEGMENT_SHIFTS = MAX_FILE_BYTES - 1, repeat(SEGMENT_SHIFT)
 _length, _NONCE = struct.Struct("<I").unpack_from, slice(4, PREFIX_BYTES)  # the two halves of BLOCK_PREFIX
