@@ -399,6 +399,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## Damage was believed, or could not be mended
 
+- [An older copy of the bundle passed for proof that a lost shard lacked no write](older_bundle_passed_for_proof.md)
 - [One unreadable sector restarted a node for ever](bad_sector_crash_loop.md)
 - [One flipped bit in the bundle's log refused every restore](damaged_log_part.md)
 - [One flipped bit in `bundle-position` refused every restore](damaged_position_note.md)
@@ -711,6 +712,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## A rule was too wide
 
+- [One slow erasure made searches dearer for a second](slow_erasure_shortens_batches.md)
 - [A move that was tried in an outage of the bundle stopped all erasures](move_in_outage_stops_erasures.md)
 - [A restored cluster took no snapshot in a place that it had abandoned earlier](bundle_back_after_restore.md)
 - [A copy of the bundle from before a restore stopped all completions](bundle_from_before_restore.md)
@@ -949,3 +951,4 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [Two tests each failed once under heavy load](two_tests_failed_once.md)
 - [The writes' benchmark stopped at a record that got `unavailable`](writes_benchmark_stops_at_back_pressure.md)
 - [A removed node kept a draft of a note](removed_node_kept_a_draft_note.md)
+- [A search of six shards always asked the same replica](six_shards_one_replica.md)

@@ -29,6 +29,7 @@ class BinderMade(Base):
     """The bundle has a binder of this shard's facts (bundle/facts.py). From now on, one that is missing is lost."""
 
     shard: int
+    count: int = 0  # and one with a lower count is an old copy
 
 
 class BundleAdopted(Base):
