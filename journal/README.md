@@ -134,6 +134,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Lineage that is linear in the declared parents](lineage-depth.md)
 - [Where a tenant's artifacts live](lineage-placement.md)
 - [Artifacts that name their subjects](hidden-records.md)
+- [One request across tenants](requests.md)
 - [Keeping a rebuilt summary's place in filters](kept-meta.md)
 - [Retention that reaches answers](retention.md)
 - [Jobs that keep failing, and simulated workers](jobs.md)

@@ -25,15 +25,20 @@ FOLLOWING = {
     "certificate",
     "report",
     "remains",
+    "get_request",
 }
 LOOKUPS = {"look_up_record", "look_up_artifact", "look_up_phrases"}
 CUSTODIANS = {"list_custodians", "get_custodian"}
 ALLOWED = {
     "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest", "scan", "gate"} | LOOKUPS,
-    "write": ANYONE | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense", "reembed"},
-    "erase": ANYONE | FOLLOWING | {"near", "erase"},
+    "write": ANYONE
+    | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense", "reembed", "put_aliases"},
+    "erase": ANYONE | FOLLOWING | {"near", "erase", "create_request"},
     "worker": ANYONE | {"lease_jobs", "complete_jobs", "extend_leases", "fail_jobs", "backlogs"},
-    "audit": ANYONE | FOLLOWING | {"events", "audit", "proof_head", "proof_consistency", "backlogs"} | CUSTODIANS,
+    "audit": ANYONE
+    | FOLLOWING
+    | {"events", "audit", "proof_head", "proof_consistency", "backlogs", "get_retention"}
+    | CUSTODIANS,
     "metrics": OPEN | {"metrics"},
     "admin": {route.name for route in ROUTES},
 }
@@ -58,6 +63,8 @@ BODIES = {
     "certificates": {"reference": "case"},
     "erase": {"targets": [{"subject": "u"}]},
     "create_token": {"role": "read", "tenant": "own"},
+    "put_aliases": {"subject": "u", "aliases": [], "revision": 1},
+    "create_request": {"id": "case", "type": "access", "subjects": ["u"], "tenants": "*"},
     "take_key": {"key": "0" * 64},
     "rotate_keys": {"authority": {"public_key": "", "sealed_key": ""}, "admissions": {}},
     "finish_upgrade": {"version": 7},

@@ -87,12 +87,15 @@ def test_the_manual_lists_every_endpoint_with_its_roles():
     manual = (Path(__file__).parents[2] / "docs" / "api.md").read_text()
     listed = dict(re.findall(r"^\| `([A-Z]+ /\S+)` \| ([^|]+) \|", manual, re.MULTILINE))
 
+    def second(route):
+        return f" with {route.second_role}" if route.second_role else ""
+
     def roles(route):
         if route.roles and "admin" in route.roles:
             return "all but " + ", ".join(role for role in (*ANY_ROLE, "custodian") if role not in route.roles)
         return "no token" if route.roles is None else ", ".join(route.roles)
 
-    assert listed == {route.line: roles(route) or "admin" for route in ROUTES}
+    assert listed == {route.line: (roles(route) or "admin") + second(route) for route in ROUTES}
 
 
 def test_a_generated_client_may_leave_out_optional_fields_and_fill_open_objects():

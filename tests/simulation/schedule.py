@@ -30,6 +30,7 @@ from tests.simulation.inspection import note_splits
 from tests.simulation.loop import Violation, VirtualLoop, current
 from tests.simulation.mirror_faults import unsettled, upset_mirrors
 from tests.simulation.outside import OutsideLoad
+from tests.simulation.requests import Requests
 from tests.simulation.retaining import Retaining
 from tests.simulation.settling import RECOVERY_S, settle, unwhole
 from tests.simulation.shrinking import TINY, shrink
@@ -39,6 +40,7 @@ from tests.simulation.world import Shape, World
 FAULT_PHASE_S = 18.0
 DISASTERS = 0.3  # the share of schedules that end with one
 OUTSIDE_EVERY = 3  # one schedule in so many has an outside store, another answers with subjects, another retention
+REQUESTS_EVERY = 4
 MOST_STEPS = 5_000_000
 MOST_CPU_S = 300
 
@@ -86,6 +88,8 @@ async def faults_then_calm(clients: Clients) -> None:
     await (source := Source(clients, redacts=True)).open(clients.world.shape.shards)
     load = {0: Retaining, 1: OutsideLoad, 2: Answers}.get(clients.world.seed % OUTSIDE_EVERY)
     outside = [await load(clients).open()] if load else []
+    if clients.world.seed % REQUESTS_EVERY == 0:
+        outside.append(await Requests(clients).open())
     for _ in range(clients.world.random.choice((1, 1, 2))):
         others = (each.run(FAULT_PHASE_S) for each in (faults, source, *outside))
         await asyncio.gather(workload.run(FAULT_PHASE_S + 2), upset_mirrors(clients.world, FAULT_PHASE_S), *others)

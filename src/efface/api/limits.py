@@ -61,6 +61,12 @@ LEASE_S = 3600
 JOB_INPUT_BYTES = 48 * MIB  # of text in one job, and again of vectors
 JOB_TOKEN_BYTES = 64 * KIB
 
+# Aliases and requests
+ALIASES = 64  # of one subject
+REQUEST_SUBJECTS = 16  # each is looked up in every tenant
+REQUEST_TENANTS = 10_000  # that are listed by name
+REQUEST_MATCHES = 1000  # their erasures share one entry of the log
+
 # Stores outside the cluster
 ROW_KEY_LETTERS = 64
 GATE_KEYS = 10_000

@@ -113,6 +113,8 @@ class RecordDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults
     forks: Forks = ()
     awaits_text: bool = False  # a loss has taken its text, and no write has set that since. Builds leave it out
     cascade: Annotated[Cascade | None, since(7)] = None  # it stays when the record is written again
+    aliases: Annotated[bytes, since(7)] = b""  # of a hidden record: their digests (base/aliases.py)
+    aliases_revision: Annotated[int, since(7)] = 0
 
 
 class RemoteDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):

@@ -35,7 +35,7 @@ FOLDER = "facts"
 COUNTS = "counts"  # not under FOLDER, which may be put back as a whole
 OPEN = b"efface-facts-1\n"  # a gate that is closed goes on with a position of the log
 PARALLEL = 16
-DELETION_ORDER = 5  # numbers in a deletion's `order`. The version of its record's last cascade may follow them
+DELETION_ORDER = 5  # numbers in a deletion's `order`. Its last cascade may follow them, or a hidden record's aliases
 UNINDEXED = 256  # the most keys and hashes that a binder holds itself
 
 _NAME = re.compile(rf"({FOLDER}|{COUNTS})/[0-9]+/(binder|[0-9a-f]{{32}})")

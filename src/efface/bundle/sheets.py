@@ -15,8 +15,9 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES, unpack
+from efface.base.hidden_records import hidden_key
 from efface.bundle.copies import Damaged, either
-from efface.bundle.facts import FOLDER, Did, Fact, Facts
+from efface.bundle.facts import DELETION_ORDER, FOLDER, Did, Fact, Facts
 from efface.bundle.sealing import seal, unseal
 from efface.bundle.stores.objects import Stored
 
@@ -97,8 +98,10 @@ def naming(rows: Rows, people: Set[bytes]) -> Mask:
 
 def without_people(rows: Rows, which: Mask) -> Rows:
     rows = rows.copy()
-    for at in np.flatnonzero(which & (rows["whose"] == Whose.SHARED)).tolist():
+    for at in np.flatnonzero(which & rows["rest"].astype(bool)).tolist():
         order = rows["rest"][at][1]
+        if rows["key"][at].tobytes() == hidden_key(rows["person"][at].tobytes()):  # her aliases go with her
+            order = order[:DELETION_ORDER]
         rows["rest"][at] = (b"", order) if order else None
     rows["whose"][which], rows["person"][which] = Whose.ERASED, np.void(_NOBODY)
     return rows

@@ -29,6 +29,8 @@ COMMANDS = {
     "search": "efface.cli.search:search",
     "erase": "efface.cli.erase:erase",
     "erasure": "efface.cli.erasure:erasure",
+    "request": "efface.cli.requests:request",
+    "aliases": "efface.cli.requests:aliases",
     "status": "efface.cli.operate:status",
     "settings": "efface.cli.settings:settings",
     "snapshot": "efface.cli.operate:snapshot",

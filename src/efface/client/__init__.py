@@ -1,5 +1,6 @@
 """The Python client. Every call is written once, in calls.py; `Client` runs the same code without an event loop."""
 
+from efface.api.requests import Ambiguous
 from efface.api.retention import Rule
 from efface.api.schemas import Artifact, Chunk, Parent, Record, Target
 from efface.base.errors import Refused, Unavailable
@@ -13,6 +14,7 @@ from efface.client.merging import HasErasedSubject
 from efface.client.redacting import NotRedacted
 
 __all__ = [
+    "Ambiguous",
     "AmbiguousFilter",
     "Artifact",
     "AsyncClient",

@@ -108,6 +108,9 @@ def _asked(command: c.Command) -> Line | None:
             action = "redact" if isinstance(command, c.Redact) else "erase"
             reference = f", reference {command.reference}" if command.reference else ""
             return Line(command.by, action, what + reference, command.sealed_name)
+        case c.OpenRequest():
+            detail = f"{command.kind}, reference {command.id}, matched in {_counted(len(command.matches), 'tenant')}"
+            return Line(command.by, "request", detail, command.sealed_tenant)
         case c.AddToken():
             roles = " and ".join([command.role, *command.other_roles])
             expiry = "" if command.expires_ms is None else f", expires {rfc3339(command.expires_ms)}"

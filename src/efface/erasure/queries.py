@@ -203,8 +203,7 @@ class StatusQueries:
 
     def _describe(self, row: Row, holders: Holders) -> s.Erasure:
         times = (row.blocked_ms, row.purging_ms, row.verifying_ms, row.complete_ms)
-        later = self._db.execute("SELECT later_reference FROM repeats WHERE erasure = ? ORDER BY rowid", (row.number,))
-        first, is_complete = (row.reference or "").strip(), row.state == COMPLETE
+        is_complete = row.state == COMPLETE
         return s.Erasure(
             id=row.digest.hex(),
             state=STATES[row.state],
@@ -217,7 +216,7 @@ class StatusQueries:
             completed_at=None if row.complete_ms is None else rfc3339(row.complete_ms),
             timeline=[s.Step(state, rfc3339(at)) for state, at in zip(STATES, times, strict=True) if at is not None],
             waiting_on=holders.awaited,
-            references=[first] * bool(first) + [str(reference) for (reference,) in later],
+            references=self._references(row.number, row.reference),
             found=self._found(row),
             records=row.records or (0 if is_complete and not row.counts["records"] else None),
             at_least=bool(row.at_least),
@@ -225,6 +224,10 @@ class StatusQueries:
             abandoned=holders.abandoned or UNSET,
             revoked=holders.revoked or UNSET,
         )
+
+    def _references(self, erasure: int, first: str | None) -> list[str]:
+        later = self._db.execute("SELECT later_reference FROM repeats WHERE erasure = ? ORDER BY rowid", (erasure,))
+        return [*filter(None, [(first or "").strip()]), *(str(reference) for (reference,) in later)]
 
     def _proof(self, row: Row) -> tuple[list[int], list[Custodian]]:
         return decode_proof(self._ledger.book.proofs.get(row.proof or 0) or b"")
@@ -375,23 +378,27 @@ class StatusQueries:
             divmod(number, 1 << _EVENT_SHIFT),
         ).get
 
-    def _events(self, call: calls.GetEvents) -> s.Events:
+    async def _events(self, call: calls.GetEvents) -> s.Events:
         """The cursor names an event of a batch, and how many of the batch's erasures have been shown."""
         last = self._event_cursors.number_in(call.cursor)
         event, shown = divmod(last, 1 << _EVENT_SHIFT)
         rows: list[Any] = self._db.execute(
-            "SELECT events.id, number - batch + 1, digest, tenant, events.state, at_ms FROM events"
+            "SELECT events.id, number - batch + 1, digest, tenant, events.state, at_ms, number, reference FROM events"
             " CROSS JOIN batches ON batches.id = batch"
             " CROSS JOIN erasures ON number >= batch + iif(events.id = :event, :shown, 0) AND number < batch + count"
             " WHERE events.id >= :event AND (:tenant IS NULL OR tenant = :tenant)"
             " ORDER BY events.id, number LIMIT :limit",
             {"event": event, "shown": shown, "tenant": call.tenant, "limit": call.limit},
         ).fetchall()
-        events = [
-            s.Event(digest.hex(), self._tenant_name(tenant), STATES[state], rfc3339(at_ms))
-            for _, _, digest, tenant, state, at_ms in rows
-        ]
-        return s.Events(events, self._event_cursors.after(rows[-1][0] << _EVENT_SHIFT | rows[-1][1] if rows else last))
+        events, size = list[s.Event](), 0
+        async for some in paced(rows, ROWS_A_STEP):
+            for event, place, digest, tenant, state, at_ms, number, first in some if size < LIST_BYTES else ():
+                references = self._references(number, first)
+                events.append(
+                    s.Event(digest.hex(), self._tenant_name(tenant), STATES[state], rfc3339(at_ms), references)
+                )
+                last, size = event << _EVENT_SHIFT | place, size + sum(map(len, references))
+        return s.Events(events, self._event_cursors.after(last))
 
     def _audit_trail(self, call: calls.GetAuditTrail) -> s.AuditTrail:
         return self._ledger.book.audit.page(self._env.sealer, call.sealed_tenant, call.cursor, call.limit, call.span)

@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 from efface.api import schemas as s
 from efface.api.limits import LEFT_LISTED
+from efface.base.aliases import alias_digest
 from efface.base.digests import DIGEST_BYTES, Named
 from efface.base.errors import Refused, Unavailable
 from efface.base.near import sought_forms, sought_in_text
@@ -54,6 +55,7 @@ class Previewing(Front):
         question = calls.Question(self.names.digest(tenant, target.kind, target.name))
         if target.subject:
             question.forms = sorted(sought_forms(target.subject))
+            question.alias = alias_digest(self.digests, tenant, target.subject)
             question.address = self.sought(tenant, target.subject)
             question.sought = self.names.spelling(tenant, sought) if (sought := sought_in_text(target.subject)) else ""
         return question
@@ -67,7 +69,8 @@ class Previewing(Front):
         async for targets in paced(request.targets, TARGETS_A_STEP):
             for target in targets:
                 forms = sorted(sought_forms(target.subject)) if target.subject else []
-                questions.append(calls.Question(self.names.digest(key, target.kind, target.name), forms))
+                alias = alias_digest(self.digests, key, target.subject) if target.subject else b""
+                questions.append(calls.Question(self.names.digest(key, target.kind, target.name), forms, alias=alias))
         known, found = self.living(key), list[list[str]]()
         by_shard = await self._ask_all(at, known, calls.ListNear, key, questions) if known else []
         async for places in paced(range(len(questions)), TARGETS_A_STEP):

@@ -27,6 +27,17 @@ LONG_SCAN_S, TRIAL_S = 15.0, 0.5  # its limit, and the time from which its pace 
 RANKED_A_STEP = 4096
 
 
+def stored_artifact(found: calls.ReadArtifact) -> s.StoredArtifact:
+    body = body_of(found.item)
+    parents = [s.Parent(record=name) for name in found.records]
+    parents += [s.Parent(artifact=name, version=version) for name, version in found.artifacts]
+    content, detail = body.chunks[0], artifact_detail(body.detail)
+    meta, subjects = msgspec.json.decode(detail.meta or b"{}"), list(filter(None, detail.subjects.values()))
+    return s.StoredArtifact(
+        body.id, found.item.head.version, body.label, parents, content.text, numbers(content.vector), meta, subjects
+    )
+
+
 class Reading(Front):
     _has_long_scan = False
 
@@ -51,14 +62,7 @@ class Reading(Front):
                 break
         else:
             raise not_found("artifact")
-        body = body_of(found.item)
-        parents = [s.Parent(record=name) for name in found.records]
-        parents += [s.Parent(artifact=name, version=version) for name, version in found.artifacts]
-        content, detail = body.chunks[0], artifact_detail(body.detail)
-        meta, subjects = msgspec.json.decode(detail.meta or b"{}"), list(filter(None, detail.subjects.values()))
-        return s.StoredArtifact(
-            body.id, found.item.head.version, body.label, parents, content.text, numbers(content.vector), meta, subjects
-        )
+        return stored_artifact(found)
 
     async def suggest(self, tenant: str, request: s.Suggest, at: ReadIndex) -> s.Suggestions:
         key = self.tenant_key(tenant)

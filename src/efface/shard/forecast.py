@@ -1,7 +1,7 @@
 """Which artifacts an erasure would take for good. The certificate's rule decides, on the slice as it would be."""
 
 import asyncio
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from itertools import filterfalse
 from typing import NamedTuple
 
@@ -102,7 +102,7 @@ async def lost_with(view: View, targets: set[bytes], find_undeleted: FindUndelet
                     lost.add(artifact.head.key)
                 elif not awaited_post(now, artifact):  # an earlier erasure has taken it, and it only awaits its purge
                     now.gone.add(artifact.head.key)
-    return Lost(lost, await _with_surviving_ancestor(view, lost, survivors))
+    return Lost(lost, await with_ancestor(view, lost, survivors.in_each))
 
 
 def _awaiting_rebuilds_below(catalog: Catalog, artifacts: set[bytes]) -> set[bytes]:
@@ -114,9 +114,11 @@ def _awaiting_rebuilds_below(catalog: Catalog, artifacts: set[bytes]) -> set[byt
     return found
 
 
-async def _with_surviving_ancestor(view: View, artifacts: set[bytes], survivors: Survivors) -> set[bytes]:
-    """Goes up from each until a lineage lists a record that survives, and reads no lineage twice."""
-    graph, walked, surviving = view.catalog.lineage, Edges[Ref](), set[Ref]()
+async def with_ancestor(
+    view: View, artifacts: set[bytes], in_each: Callable[[Sequence[Numbers]], Awaitable[list[bool]]]
+) -> set[bytes]:
+    """Goes up from each until a lineage lists a record of the kind that `in_each` finds, and reads no lineage twice."""
+    graph, walked, having = view.catalog.lineage, Edges[Ref](), set[Ref]()
 
     def records_of(ref: Ref) -> Numbers:
         holder = view.outline(key_of(ref)) if graph.current(key_of(ref)) == ref else None
@@ -126,15 +128,15 @@ async def _with_surviving_ancestor(view: View, artifacts: set[bytes], survivors:
     queue, seen = list(own), set(own)
     while refs := queue[-STEP_ITEMS:]:
         del queue[-STEP_ITEMS:]
-        for ref, has_one in zip(refs, await survivors.in_each(list(map(records_of, refs))), strict=True):
+        for ref, has_one in zip(refs, await in_each(list(map(records_of, refs))), strict=True):
             if has_one:
-                surviving.add(ref)
+                having.add(ref)
             else:
                 walked.link(ref, cited := graph.cited_by(ref))
                 queue += filterfalse(seen.__contains__, cited)
                 seen.update(cited)
         await asyncio.sleep(0)
-    return {own[ref] for ref in with_descendants(walked, surviving) if ref in own}
+    return {own[ref] for ref in with_descendants(walked, having) if ref in own}
 
 
 async def _parents_first(catalog: Catalog, artifacts: set[bytes]) -> Iterator[bytes]:

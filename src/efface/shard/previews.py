@@ -1,10 +1,13 @@
 """What erasing some targets would take from a slice, and what it would leave there that looks like theirs."""
 
 import heapq
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Iterator
+from functools import partial
+from itertools import islice
 
 from msgspec.structs import replace
 
+from efface.api.limits import LEFT_LISTED
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.hidden_records import is_hidden
 from efface.base.items import Head, Kind
@@ -97,7 +100,7 @@ async def list_near(view: View, call: calls.ListNear) -> list[list[str]]:
     near, crowds, size = list[list[str]](), dict[bytes, dict[str, list[str]]](), ListedSize()
     async for some in paced(call.questions, 8 * TARGETS_A_STEP):
         for question in some:
-            near.append(await _near(view, question, crowds))
+            near.append(await near_ids(view, question, crowds))
             size.add_ids(near[-1])
     return near
 
@@ -230,7 +233,7 @@ async def _add_what_stays(
     unread: list[tuple[list[str], list[bytes]]] = []  # the lists of ids, and the keys for each
     async for some in paced(list(zip(call.questions, each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:
-            reached.near = await _near(view, question, crowds)
+            reached.near = await near_ids(view, question, crowds)
             tally.listed.add_ids(reached.near)
             if not (address := question.address):
                 continue
@@ -276,13 +279,14 @@ async def _parse_the_rest(view: View, asked: dict[bytes, str]) -> dict[bytes, li
     return found
 
 
-async def _near(view: View, question: calls.Question, crowds: dict[bytes, dict[str, list[str]]]) -> list[str]:
+async def near_ids(view: View, question: calls.Question, crowds: dict[bytes, dict[str, list[str]]]) -> list[str]:
     """`crowds` keeps, for each record with many subjects, those by their near forms."""
 
     def digest(subject: str) -> bytes:
         return view.context.env.digests.of(view.tenant, "subject", subject)
 
-    near, seen = [], {question.target}
+    owners = islice(alias_owners(view, question.alias), LEFT_LISTED)
+    near, seen = [name for _, name in owners if name], {question.target}
     for form in question.forms:
         if digest(form) != question.target and any(
             _own_or_deleted(view, key) for key in view.catalog.heads.covered(digest(form), False)
@@ -300,6 +304,17 @@ async def _near(view: View, question: calls.Question, crowds: dict[bytes, dict[s
                     by_form = _by_near_form(view, head.key)
                     near += [name for each in question.forms for name in by_form.get(each, ())]
     return [name for name in dict.fromkeys(near) if digest(name) != question.target]
+
+
+def alias_owners(view: View, alias: bytes) -> Iterator[tuple[bytes, str]]:
+    """The digest and id of each, for use in this step. A loss may have left her id only in her records, or nowhere."""
+    catalog, digest_of = view.catalog, partial(view.context.env.digests.of, view.tenant, "subject")
+    for head in map(partial(_own_or_deleted, view), catalog.alias_owners.of(alias) if catalog.alias_owners else ()):
+        if head and not (names := view.get_subjects(head.key)):
+            hers = (key for key in catalog.heads.covered(head.subjects, False)[:READS_A_STEP] if _own_record(view, key))
+            names = [name for key in islice(hers, 1) for name in view.get_subjects(key)]
+        if head:
+            yield head.subjects, next((name for name in names if digest_of(name) == head.subjects), "")
 
 
 def _by_near_form(view: View, record: bytes) -> dict[str, list[str]]:

@@ -203,7 +203,9 @@ class Readers:
     def shun(self, node: str) -> None:
         self._shunned[node] = now_s() + SHUN_S
 
-    async def ask(self, shard: int, send: Callable[[str], Awaitable[T]], light_kind: object = None) -> T:
+    async def ask(
+        self, shard: int, send: Callable[[str], Awaitable[T]], light_kind: object = None, hedge_s: float = HEDGE_S
+    ) -> T:
         """A call of a light kind goes to a second replica as soon as it is late for that kind, within a budget."""
         asked: dict[asyncio.Future[T], str] = {}
         untried = self.candidates(shard)
@@ -215,7 +217,7 @@ class Readers:
                     asked[sent := asyncio.ensure_future(send(node))] = node
                     if light_kind and untried and len(asked) == 1 and await self._is_late(light_kind, node, sent):
                         continue
-                await asyncio.wait(asked, timeout=HEDGE_S if untried else None, return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait(asked, timeout=hedge_s if untried else None, return_when=asyncio.FIRST_COMPLETED)
                 for reply in [reply for reply in asked if reply.done()]:
                     node = asked.pop(reply)
                     try:
@@ -243,7 +245,13 @@ class Readers:
         return not reply.done() and self.early_hedges.spend()
 
     async def read(
-        self, at: ReadIndex, shard: int, kind: Callable[..., Call[T]], *fields: Any, timeout_s: float = READ_S
+        self,
+        at: ReadIndex,
+        shard: int,
+        kind: Callable[..., Call[T]],
+        *fields: Any,
+        timeout_s: float = READ_S,
+        hedge_s: float = HEDGE_S,
     ) -> T:
         env, call = self._env, kind(shard, max(at.position, self._state.position), *fields)
         try:
@@ -251,6 +259,7 @@ class Readers:
                 shard,
                 lambda node: env.detours.call(env.store_of(node, shard), call, timeout_s),
                 kind if kind in LIGHT else None,
+                hedge_s,
             )
         except Unavailable:
             for node in self._state.shards[shard].trusted:

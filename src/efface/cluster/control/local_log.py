@@ -15,7 +15,7 @@ from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.environment import Environment
 from efface.base.packed_rows import PackedRows
 from efface.cluster.control import commands as c
-from efface.cluster.control import redactions
+from efface.cluster.control import redactions, requests
 from efface.cluster.control.shared import sieve_of
 from efface.cluster.control.sieve import Sieve
 from efface.cluster.control.state import ClusterState
@@ -72,7 +72,8 @@ class LocalLog:
         self._db, self._sieve = db, sieve
         db.pragma("wal_autocheckpoint", WRITE_AHEAD_PAGES)
         db.pragma("journal_size_limit", WRITE_AHEAD_KEPT_BYTES)
-        db.execute(_SCHEMA + redactions.SCHEMA)
+        db.execute(_SCHEMA + redactions.SCHEMA + requests.SCHEMA)
+        self.requests = requests.Requests(db)
         self._entries = entries_in(db)
         self._entries.create_blocks()
 
@@ -98,6 +99,8 @@ class LocalLog:
                             erased.append(([digest for (digest,) in added], entry.position))
                             if isinstance(command, c.Redact):
                                 redactions.index(self._db, command, entry.position)
+                        case c.OpenRequest():
+                            requests.index(self._db, command, entry)
                         case c.LogLowered():
                             self._db.execute(
                                 _ADD_LOWERED, (entry.position, apsw.carray(tuple(unpack(command.digests))))
@@ -195,7 +198,7 @@ class Tombstones:
 
     def __init__(self, db: apsw.Connection, sieve: Sieve = _NO_SIEVE) -> None:
         self._db, self._sieve, self.may_have = db, sieve, sieve.may_have
-        self.redactions = redactions.Redactions(db)
+        self.redactions, self.requests = redactions.Redactions(db), requests.Requests(db)
 
     @classmethod
     def of(cls, env: Environment) -> "Tombstones":

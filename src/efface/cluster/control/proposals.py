@@ -25,6 +25,7 @@ QUEUED = 20_000
 ENTRY_BYTES = 768 << 10  # proposals share an entry up to this size
 PROPOSAL_BYTES = (1 << 20) - 256  # all that the control store takes, less the rest of an entry and its signature
 _ID_BYTES = 9
+_ALONE = c.SetVersion, c.OpenRequest
 
 
 class Proposal(NamedTuple):
@@ -39,8 +40,9 @@ class Proposal(NamedTuple):
 
     @property
     def room(self) -> int:
-        """A change of version shares no entry, so that it and each start are checked against all that precedes them."""
-        return PROPOSAL_BYTES if self.commands and type(self.commands[0]) is c.SetVersion else self.size
+        """A change of version shares no entry, so that it and each start are checked against all that precedes them.
+        Nor does a request."""
+        return PROPOSAL_BYTES if self.commands and type(self.commands[0]) in _ALONE else self.size
 
 
 def checked_size(commands: list[c.Command]) -> int:
@@ -57,7 +59,7 @@ class Proposals:
         self,
         is_over: Callable[[Term], bool],
         is_withdrawn: Callable[[str], bool],
-        objection: Callable[[Sequence[c.Command]], Unavailable | None],
+        objection: Callable[[Sequence[c.Command]], Refused | Unavailable | None],
     ) -> None:
         self._is_over, self._is_withdrawn, self._objection = is_over, is_withdrawn, objection
         self._queue: deque[Proposal] = deque()

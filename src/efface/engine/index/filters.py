@@ -50,11 +50,11 @@ def pack_conditions(conditions: list[Condition]) -> bytes:
     return b"".join(packed)
 
 
-def tagged_rows(arena: Arena, scratch: Scratch, rows: Rows, runs: bytes, tag: bytes) -> Array:
-    """For the writer, which needs no pin: the live ones."""
+def tagged_rows(arena: Arena, scratch: Scratch, rows: Rows, runs: bytes, *tags: bytes) -> Array:
+    """For the writer, which needs no pin: the live ones with any of the tags."""
     if not rows.live_count:
         return np.zeros(0, np.uint32)
-    pin, asked, listed = ffi.new("uint64_t *"), pack_conditions([Condition((tag,))]), ffi.from_buffer(runs)
+    pin, asked, listed = ffi.new("uint64_t *"), pack_conditions([Condition(tags)]), ffi.from_buffer(runs)
     reader = ffi.new("Reader *", {"arena": arena.base, "pin": pin, "seed": arena.seed, "work": scratch.work})
     source = ffi.new("Source *", {"allowed": rows.live_pointer, "rows": rows.capacity})
     source.runs, source.run_count = (listed + 0 - arena.base) % (1 << 64), len(runs) // RUN_FORMAT.size

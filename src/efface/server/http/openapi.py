@@ -20,7 +20,7 @@ _FAILURES = {
 
 
 def describe() -> dict[str, Any]:
-    types = [schemas.Failure, *(kind for route in ROUTES for kind in (route.reply, route.body) if kind)]
+    types = [schemas.Failure, *(kind for route in ROUTES for kind in (*_replies(route), route.body) if kind)]
     references, components = msgspec.json.schema_components(types, ref_template=_REF)
     schema_of = dict(zip(types, references, strict=True))
     for name in _reachable([schema_of[route.body] for route in ROUTES if route.body], components):
@@ -49,6 +49,10 @@ def describe() -> dict[str, Any]:
     }
 
 
+def _replies(route: Route) -> tuple[Any, ...]:
+    return route.reply if isinstance(route.reply, tuple) else (route.reply,)
+
+
 def _reachable(schemas_: object, components: dict[str, Any]) -> set[str]:
     """The names of the components that these refer to, directly or not."""
     names: set[str] = set()
@@ -74,7 +78,9 @@ def _open_objects(schema: object) -> None:
 
 
 def _operation(route: Route, section: str, schema_of: dict[Any, dict[str, Any]]) -> dict[str, Any]:
-    success = {"description": "Done.", "content": {route.media.split(";")[0]: {"schema": schema_of[route.reply]}}}
+    replies = list(map(schema_of.__getitem__, _replies(route)))
+    reply = {"oneOf": replies} if len(replies) > 1 else replies[0]
+    success = {"description": "Done.", "content": {route.media.split(";")[0]: {"schema": reply}}}
     failures = ["4XX", "503"] if route.roles is None else _FAILURES
     operation = {
         "operationId": route.name,
@@ -94,7 +100,8 @@ def _operation(route: Route, section: str, schema_of: dict[Any, dict[str, Any]])
 def _who_may_call(route: Route) -> str:
     if route.roles is None:
         return "Needs no token."
-    roles = ", ".join(dict.fromkeys([*route.roles, "admin"]))
+    second = f" with {route.second_role}" if route.second_role else ""
+    roles = ", ".join(dict.fromkeys([*(role + second for role in route.roles), "admin"]))
     return f"Roles: {roles}." + " Not for a token that names a tenant." * route.cluster_wide
 
 

@@ -4,6 +4,7 @@ from http import HTTPStatus
 
 import msgspec
 
+from efface.api.requests import Ambiguous
 from efface.api.routes import JSON
 from efface.api.schemas import Failure, Problem
 
@@ -21,6 +22,11 @@ def head(status: int, media: str, **headers: str) -> bytes:
     lines = [f"HTTP/1.1 {status} {HTTPStatus(status).phrase}", f"Content-Type: {media}", "Cache-Control: no-store"]
     lines += [f"{name.replace('_', '-').title()}: {value}" for name, value in headers.items()]
     return "".join(f"{line}\r\n" for line in lines).encode()
+
+
+def ambiguous(refusal: Ambiguous) -> Response:
+    body = msgspec.json.encode(Failure(Problem(refusal.code, refusal.message), refusal.matches))
+    return Response(refusal.status, head(refusal.status, JSON), body)
 
 
 def failure(status: int, code: str, message: str, **headers: str) -> Response:

@@ -1,14 +1,16 @@
 """Between items and facts."""
 
+import struct
+
 from msgspec.structs import replace
 
 from efface.base.hidden_records import is_hidden
-from efface.base.items import Body, Cascade, Head, Item, Kind, RecordDetail, encode_detail
+from efface.base.items import Body, Cascade, Head, Item, Kind, RecordDetail, encode_detail, record_detail
 from efface.bundle.facts import DELETION_ORDER, Did, Fact
 from efface.engine.catalog import LOST_SEQNO, Catalog
 from efface.shard.writes.drafts import record_in
 from efface.shard.writes.events import LIFE, NEVER, UNORDERED, Event, Rank, Record, Stamp, apply
-from efface.shard.writes.updates import cascade_in, with_cascade
+from efface.shard.writes.updates import body_of, cascade_in, with_cascade, with_detail
 
 
 def facts_of(item: Item, catalog: Catalog) -> list[Fact]:
@@ -22,9 +24,27 @@ def facts_of(item: Item, catalog: Catalog) -> list[Fact]:
     marker = record_in(item, (), None, 0)
     cascade = cascade_in(item)
     deletion = deletion_in(marker, head.key, head.version, head.subjects, cascade.version if cascade else 0)
+    if is_hidden(head):
+        deletion = replace(deletion, order=deletion.order + _aliases_as_numbers(record_detail(body_of(item).detail)))
     if not marker.undone:
         return [deletion]
     return [deletion, Fact(head.key, Did.WRITE, max(head.version, marker.undone + 1), head.subjects, had_text=had_text)]
+
+
+def _aliases_as_numbers(detail: RecordDetail) -> tuple[int, ...]:
+    words = struct.unpack(f"<{len(detail.aliases) // 8}q", detail.aliases)
+    return (detail.aliases_revision, *words) if words or detail.aliases_revision else ()
+
+
+def with_aliases_of(deletion: Fact, marker: Item) -> Item:
+    """A replay's marker, with the aliases and the version of its fact if it is a hidden record."""
+    if deletion.did is not Did.DELETE or not is_hidden(marker.head):
+        return marker
+    revision, *words = deletion.order[DELETION_ORDER:] or (0,)
+    body = with_detail(
+        marker, aliases=struct.pack(f"<{len(words)}q", *words), aliases_revision=revision, stamp=(0, 0)
+    ).body
+    return Item(replace(marker.head, version=max(marker.head.version, deletion.version)), body)
 
 
 def replacement_by(post: Head) -> Fact:

@@ -18,7 +18,7 @@ from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
 from efface.shard.facts import completeness
 from efface.shard.facts.completeness import Incomplete
-from efface.shard.facts.items import after, lost_record, with_cascade_of
+from efface.shard.facts.items import after, lost_record, with_aliases_of, with_cascade_of
 from efface.shard.facts.reclaiming import reclaim
 from efface.shard.jobs.deleting import deletion_of, vacated
 from efface.shard.replica import Replica
@@ -178,11 +178,14 @@ def _items(primary: Primary, slice_: Slice, facts: list[Fact]) -> list[Item]:
         old = slice_.stored(head.key)
         item = _marked_if_undone(first, last, _over_stored(slice_, old, first, last.subjects or b""))
         item = with_cascade_of(first, item, old.head.version)
+        item = with_aliases_of(last, item)
         return [] if item == old else [item]
     if last.subjects is None:
         return [Item(Head(last.key, Kind.RECORD, purged=True), None)]
     if first.did is Did.DELETE:
-        return [_marked_if_undone(first, last, _new_marker(primary, slice_, first, last.subjects))]
+        return [
+            with_aliases_of(last, _marked_if_undone(first, last, _new_marker(primary, slice_, first, last.subjects)))
+        ]
     # The log has the subjects of a redacted version, and its artifacts await it.
     is_known = head or slice_.context.door.is_named(last.key)
     return [lost_record(last.key, last.subjects, last.had_text)] if last.subjects and not is_known else []

@@ -116,7 +116,9 @@ class _Forgetting:
                 await self._forget(due)
 
     def _is_old(self, marker: Marker) -> bool:
-        """The clock may have been up to a period behind at the deletion."""
+        """The clock may have been up to a period behind at the deletion. One that holds aliases is in use."""
+        if marker.aliases:
+            return False
         env = self._primary.env
         is_old = self._state.clock_ms >= marker.deleted_ms + 1000 * (env.settings.deleted_keep_s + _period_s(env))
         self.has_young |= not is_old

@@ -20,6 +20,7 @@ from efface.cluster.control.commands import (
     keys,
     nodes,
     recovery,
+    requests,
     retention,
     shards,
     snapshots,
@@ -32,6 +33,7 @@ from efface.cluster.control.commands.erasures import *
 from efface.cluster.control.commands.keys import *
 from efface.cluster.control.commands.nodes import *
 from efface.cluster.control.commands.recovery import *
+from efface.cluster.control.commands.requests import *
 from efface.cluster.control.commands.retention import *
 from efface.cluster.control.commands.shards import *
 from efface.cluster.control.commands.snapshots import *
@@ -51,6 +53,7 @@ Command = (
     | snapshots.SnapshotCommand
     | upgrade.UpgradeCommand
     | retention.RetentionCommand
+    | requests.OpenRequest
 )
 
 # No restore or fork may take these back.
@@ -63,6 +66,7 @@ Irrevocable = (
     | erasures.ListLives
     | erasures.LogLowered
     | nodes.SetVersion
+    | requests.OpenRequest
 )
 
 
