@@ -1,6 +1,7 @@
 """The shards' entries in the recovery log: shared writes, the recorder's failover, fences and deletion."""
 
 import asyncio
+import itertools
 import random
 from unittest.mock import patch
 
@@ -24,6 +25,7 @@ from tests.simulation.mirror_faults import place_away, unsettled
 from tests.simulation.plain import record
 from tests.simulation.restoring import destroy
 from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
+from tests.simulation.slowness import stall
 from tests.simulation.test_facts import facts_of
 from tests.simulation.test_following import deletion
 
@@ -122,6 +124,26 @@ async def test_a_recorder_that_dies_or_stands_still_holds_no_write_up_for_long(s
     asked.clear()
     await steady_writes(shop, 1, 30)
     assert set(asked) == {"n1"}
+
+
+@simulated(bundle_mirrors=BUCKET, shards=4)
+async def test_writes_and_erasures_share_one_recorder_again_soon_after_it_has_stood_still(shop):
+    async def erase_steadily():
+        for number in itertools.count():
+            shop.world.spawn(shop.through("n3").erase(f"person{number}"))
+            await asyncio.sleep(0.02)
+
+    mirror = await on_a_bucket_alone(shop)
+    await open_tenants(shop)
+    shop.world.spawn(erase_steadily())
+    writing = shop.world.spawn(steady_writes(shop.through("n2"), 6, 100))
+    await asyncio.sleep(1)
+    await stall([shop.world.machines["n1"]], 1.0)
+    await asyncio.sleep(1.5)
+    with patch.object(mirror, "swap", wraps=mirror.swap) as swap:
+        await asyncio.sleep(2)
+    assert 60 < swap.call_count <= 2 * 51
+    await writing
 
 
 @pytest.mark.parametrize("mirrors", ["", BUCKET])

@@ -17,12 +17,12 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.recording import calls
 from efface.cluster.recording.places import Control, Places
 from efface.cluster.recording.recorder import READ_S, Recorder
-from efface.cluster.recording.routing import Router
+from efface.cluster.recording.routing import SHARED_PATIENCE_S, Router
 
 T = TypeVar("T")
 
 APPEND_S = 5.0
-SHARED_PATIENCE_S, OWN_PATIENCE_S, READ_PATIENCE_S = 0.2, 0.5, 5.0  # then the next recorder is asked too
+OWN_PATIENCE_S, READ_PATIENCE_S = 0.5, 5.0  # then the next recorder is asked too
 _HERE = ""
 
 
@@ -30,8 +30,8 @@ class RecoveryLog:
     def __init__(self, follower: StateFollower, open_store: Callable[[str], ObjectStore]) -> None:
         self._follower, self._env, self._state = follower, follower.env, follower.state
         self._own = Recorder(Places(Control(self._env, self._state, follower.reach, follower.propose), open_store))
-        self._to_buckets, self._to_folders = Router(SHARED_PATIENCE_S, APPEND_S), Router(OWN_PATIENCE_S, APPEND_S)
-        self._reads = Router(READ_PATIENCE_S, READ_S)
+        self._to_buckets, self._to_folders = Router(SHARED_PATIENCE_S), Router(OWN_PATIENCE_S)
+        self._reads = Router(READ_PATIENCE_S)
         self._appended: dict[int, Stamp] = {}
         self._covered: dict[int, Stamp] = {}
         self._env.net.handle(calls.GetCovers, self._covers)
@@ -72,6 +72,6 @@ class RecoveryLog:
             return here(call) if node == _HERE else self._env.net.call(Address(node, "log"), call, timeout_s)
 
         try:
-            return await router.ask(routes, send)
+            return await router.ask(routes, send, timeout_s)
         except Unavailable as failure:
             raise Unavailable(f"the recovery bundle cannot be used: {failure}") from None

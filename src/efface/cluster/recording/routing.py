@@ -1,36 +1,48 @@
-"""Asks one recorder after another, with no wait for one that is dead and a short one for one that is slow."""
+"""Asks one recorder after another, with no wait for one that is dead and a short one for one that is slow.
+
+Each recorder in use costs a bucket its own series of writes, so callers soon return to the first one that is well.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from efface.base.errors import Unavailable
 from efface.base.tasks import now_s
 
 T = TypeVar("T")
 
+SHARED_PATIENCE_S = 0.2  # at least, with a recorder that all nodes share
 PATIENCE = 4  # times the usual time
-RETRY_S = 2.0  # a recorder that was passed by gets a copy of a call this often, until it answers one in time
+# A recorder that was passed by gets a copy of a call after each pause, until it answers one in time. The pause doubles.
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.125, 2.0
+
+
+class _Retry(NamedTuple):
+    pause_s: float
+    since_s: float
 
 
 class Router:
-    def __init__(self, least_patience_s: float, timeout_s: float) -> None:
-        self._least_s, self._timeout_s = least_patience_s, timeout_s
-        self._usual_s = 0.0
-        self._passed_by: dict[str, float] = {}  # and when each is tried again
+    def __init__(self, least_patience_s: float) -> None:
+        self._least_s, self._usual_s = least_patience_s, 0.0
+        self._passed_by: dict[str, _Retry] = {}
         self._trials: set[asyncio.Future[object]] = set()
 
     @property
     def _patience_s(self) -> float:
         return max(self._least_s, PATIENCE * self._usual_s)
 
-    async def ask(self, routes: Sequence[str], send: Callable[[str], Awaitable[T]]) -> T:
+    def in_order(self, routes: Sequence[str]) -> list[str]:
+        return sorted(routes, key=self._passed_by.__contains__)
+
+    async def ask(self, routes: Sequence[str], send: Callable[[str], Awaitable[T]], timeout_s: float) -> T:
         """The first answer. If all fail, the error has the reason of the first that was asked."""
         if self._passed_by:
             routes = self._reordered(routes, send)
         asked: dict[asyncio.Future[T], tuple[str, float]] = {}
-        unasked, running, end_s = list(reversed(routes)), set[asyncio.Future[T]](), now_s() + self._timeout_s
+        unasked, running, end_s = list(reversed(routes)), set[asyncio.Future[T]](), now_s() + timeout_s
         try:
             while (unasked or running) and (left_s := end_s - now_s()) > 0:
                 if unasked:
@@ -54,17 +66,17 @@ class Router:
         self._usual_s += (min(took_s, self._patience_s) - self._usual_s) / 16
         self._passed_by.pop(route, None)
         for earlier in routes[: routes.index(route)]:
-            self._passed_by[earlier] = now_s() + RETRY_S
+            self._passed_by.setdefault(earlier, _Retry(FIRST_PAUSE_S, now_s()))
 
     def _reordered(self, routes: Sequence[str], send: Callable[[str], Awaitable[object]]) -> list[str]:
         for route in routes:
-            if route not in self._passed_by:
+            if not (retry := self._passed_by.get(route)):
                 break
-            if now_s() >= self._passed_by[route]:
-                self._passed_by[route] = now_s() + RETRY_S
+            if now_s() >= retry.since_s + retry.pause_s:
+                self._passed_by[route] = _Retry(min(2 * retry.pause_s, LONGEST_PAUSE_S), now_s())
                 self._trials.add(trial := asyncio.ensure_future(send(route)))
                 trial.add_done_callback(partial(self._end_trial, route, now_s()))
-        return sorted(routes, key=self._passed_by.__contains__)
+        return self.in_order(routes)
 
     def _end_trial(self, route: str, began_s: float, trial: asyncio.Future[object]) -> None:
         self._trials.remove(trial)
