@@ -86,7 +86,7 @@ def test_the_coordinator_and_all_kinds_of_work_share_one_allowance():
     assert sum(node.cpu_s) / loop.time() == pytest.approx(STORES * LEAST_SHARE, rel=0.1)
 
 
-@pytest.mark.parametrize(("thread_s", "waits_s"), [(0.1, 0.8), (60, MOST_OWED_S)])
+@pytest.mark.parametrize(("thread_s", "waits_s"), [(0.025, 0.8), (60, MOST_OWED_S)])
 def test_later_work_waits_until_a_thread_s_time_is_paid_for_up_to_a_limit(monkeypatch, thread_s, waits_s):
     board, loop, clock = SharedCounters(bytearray(BOARD_BYTES), workers=1), VirtualLoop(), [0.0]
     board.set_load(0, ServerLoad(1.0))
@@ -239,6 +239,13 @@ def test_threads_take_turns_while_the_share_is_short_but_a_slow_one_holds_up_no_
 @pytest.mark.parametrize(("cores", "busy", "used"), [(4, 0.0, 3), (4, 0.5, 0.75), (0.5, 0.0, 1)])
 def test_the_allowance_goes_by_the_node_s_cores_and_not_by_its_processes(cores, busy, used):
     assert STORES / slowdown(Node(busy, cores), STORES) == pytest.approx(used, rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("cores", "busy", "share"), [(3, 1.0, 1 / 8), (2, 0.8, 1 / 8), (2, 0.95, 0.05), (2, 1.0, 1 / 32)]
+)
+def test_the_least_share_yields_to_full_servers_only_if_they_could_use_its_cores(cores, busy, share):
+    assert Node(busy, cores).paces[0].spare_cores_share(LEAST_SHARE) == pytest.approx(share)
 
 
 def used_in(seconds, *work):

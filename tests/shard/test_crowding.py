@@ -2,12 +2,17 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
 
 from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
 from efface.placement.balance import is_repairing
 from efface.shard.replication.crowding import FAVOUR, LEAST_SHARE, CopyPace, CountTurns, batches_at_once, turns_at
+from tests.control.test_pace import Node
 from tests.placement.model import apply, founded
+from tests.simulation.loop import VirtualLoop
 
 BATCHES_A_NODE = 2  # with one store
 
@@ -18,7 +23,10 @@ def copy(state: ClusterState, number: int, trusted: tuple[str, ...], receiver: s
 
 def copies_a_turn(state, number, receiver, busy=0.0, awaited=()):
     ends = state.shards[number].primary, receiver
-    return max(turns_at(state, node, CountTurns(number, receiver), batches_at_once(1, busy), awaited) for node in ends)
+    return max(
+        turns_at(state, node, CountTurns(number, receiver), batches_at_once(Node(busy).paces[0], 1), awaited)
+        for node in ends
+    )
 
 
 def test_copies_give_way_to_searches_and_to_those_that_erasures_wait_for():
@@ -49,6 +57,18 @@ def test_nothing_waits_for_a_turn_while_writes_wait_or_one_copy_is_left():
     copy(state, 0, ("n0",), "n8")
     for number, receiver in (0, "n8"), (1, "n1"):
         assert asyncio.run(CopyPace(SimpleNamespace(shard=state.shards[number], env=None), receiver).turns()) == 1
+
+
+def test_a_copy_rests_for_the_work_of_a_batch_and_not_for_its_wait():
+    def rested_s(took_s, nbytes):
+        pace, loop = CopyPace(None, "n8"), VirtualLoop()
+        pace.turns = AsyncMock(return_value=11.0)
+        loop.run(pace.rest(took_s, nbytes, 0), 1000)
+        return loop.time()
+
+    assert rested_s(0.01, 1 << 20) == pytest.approx(0.1, abs=0.001)
+    assert rested_s(0.4, 1 << 20) == pytest.approx(rested_s(0.1, 1 << 20))
+    assert rested_s(0.4, 1000) < 0.025
 
 
 def test_a_node_that_serves_nothing_is_filled_as_fast_as_its_senders_may():

@@ -26,7 +26,8 @@ from efface.base.tasks import now_s
 T = TypeVar("T")
 
 CORES_SHARE = 0.75  # of a node's cores, while nobody searches
-LEAST_SHARE = 1 / 8  # of that, however busy the serving processes are
+LEAST_SHARE = 1 / 8  # of that, however busy the serving processes are, if there is a core that they cannot use
+YIELDED_SHARE = 1 / 4  # of a least share is left otherwise, once they have no time to spare
 DISK_CALLS, LEAST_DISK_CALLS = 2.0, 0.5  # the same two limits on the mean number of calls that wait for the disk
 SLOWEST_DISK_BYTES_PER_S = 16e6  # a wait counts only as far as bytes explain it, so small syncs run side by side
 SPELL_S = 0.003  # of CPU between two looks at what is owed
@@ -119,7 +120,7 @@ class Pace:
 
     def __init__(self, board: SharedCounters, slot: int, stores: int, cores: float, cpu_s: Callable[[], float]) -> None:
         self._board, self._slot, self._stores, self._cpu_s = board, slot, stores, cpu_s
-        self.cores = max(1.0, CORES_SHARE * cores)
+        self.cores, self._has_own_core = max(1.0, CORES_SHARE * cores), cores >= board.workers + 1
         self._cpu, self._disk = _Account(LONGEST_REST_S), _Account(LONGEST_DISK_REST_S)
         self._unpaid_s = 0.0  # of CPU, in this spell
         self._unwaited_s = 0.0  # what the bytes that no wait has been charged for would take on the slowest disk
@@ -139,9 +140,15 @@ class Pace:
         claims = (self._board.claim(slot) for slot in slots if slot != self._slot)
         return weight / (weight + sum(other for other, until_s in claims if until_s > now))
 
+    def spare_cores_share(self, least: float) -> float:
+        """As `spare_share`. But on the serving processes' own cores, even the least must not be what fails searches."""
+        busy = self._board.mean_busy()
+        kept = 1.0 if self._has_own_core else min(1.0, max(YIELDED_SHARE, (1 - busy) / LEAST_SHARE))
+        return spare_share(busy, kept * least)
+
     def share(self, weight: int) -> float:
         """In cores."""
-        return self.cores * spare_share(self._board.mean_busy(), LEAST_SHARE) * self._part(weight)
+        return self.cores * self.spare_cores_share(LEAST_SHARE) * self._part(weight)
 
     def would_slow_a_purge(self) -> bool:
         """Whether rebuilds would: one of this process, or that of another with which it shares a short allowance."""

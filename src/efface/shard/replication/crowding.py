@@ -8,14 +8,15 @@ import asyncio
 from collections.abc import Container
 
 from efface.base.net.rpc import Address, Call
-from efface.base.pace import spare_share
+from efface.base.pace import Pace
 from efface.base.tasks import attempt_all, now_s
 from efface.cluster.control.state import ClusterState
 from efface.shard.replica import Replica
 
 LEAST_SHARE = 1 / 16  # of its batches, on a node whose serving processes have no time to spare
 FAVOUR = 16  # the turns of a shard with open erasures, for each turn of one without
-LONGEST_TURN_S = 0.5  # a batch that took longer was held up, and did not keep the nodes busy
+# The most that a batch keeps either end busy. One that took longer has waited, as every batch does on busy nodes.
+BATCH_S, BYTE_S, DECODED_ITEM_S = 0.002, 40e-9, 100e-6
 RECOUNT_S = 1.0
 
 
@@ -26,9 +27,9 @@ class CountTurns(Call[float]):
     receiver: str
 
 
-def batches_at_once(cores: float, busy: float) -> float:
-    """On their way to or from a node with so many cores for background work. Each keeps one busy at either end."""
-    return (cores + 1) * spare_share(busy, LEAST_SHARE)
+def batches_at_once(pace: Pace, stores: int) -> float:
+    """On their way to or from this node. Each keeps a core busy at either end."""
+    return (min(stores, pace.cores) + 1) * pace.spare_cores_share(LEAST_SHARE)
 
 
 def turns_at(state: ClusterState, node: str, copy: CountTurns, batches: float, awaited: Container[int]) -> float:
@@ -61,9 +62,9 @@ class CopyPace:
             self._turns, self._recount_s = max(filter(None, counts), default=self._turns), now_s() + RECOUNT_S
         return self._turns
 
-    async def rest(self, busy_s: float) -> None:
-        """For as long as the others need for their turns. Their number may change meanwhile."""
-        unpaid_s = min(busy_s, LONGEST_TURN_S)
+    async def rest(self, took_s: float, nbytes: int, decoded_items: int) -> None:
+        """After a batch, for as long as the others need for their turns. Their number may change meanwhile."""
+        unpaid_s = min(took_s, BATCH_S + nbytes * BYTE_S + decoded_items * DECODED_ITEM_S)
         while unpaid_s > 0 and (others := await self.turns() - 1):
             await asyncio.sleep(min(unpaid_s * others, RECOUNT_S))
             unpaid_s -= RECOUNT_S / others

@@ -244,7 +244,7 @@ class Follower:
             async for parcel in parcels:
                 self.push(calls.Change(tenant, [], [], parcel=parcel, chunks_in_all=catalog.chunks), parcel.nbytes)
                 self._replica.env.metrics["efface_parcel_bytes_total"] += parcel.nbytes
-                await self._take_turn(began_s)
+                await self._take_turn(began_s, parcel.nbytes)
                 began_s = now_s()
         await self.drain()
         return lacking
@@ -270,13 +270,13 @@ class Follower:
         while at < len(keys) and not replica.state.tenants[tenant].gone:
             began_s = now_s()
             items, used = replica.peer_view(tenant).export(keys[at : at + KEYS_A_BATCH])
-            self.push(calls.Change(tenant, items, []), sum(map(size_of, items)))
+            self.push(calls.Change(tenant, items, []), nbytes := sum(map(size_of, items)))
             at += used
-            await (self.drain(but=1) if is_little else self._take_turn(began_s))
+            await (self.drain(but=1) if is_little else self._take_turn(began_s, nbytes, len(items)))
 
-    async def _take_turn(self, began_s: float) -> None:
+    async def _take_turn(self, began_s: float, nbytes: int, decoded_items: int = 0) -> None:
         await self.drain(but=0 if await self._pace.turns() > 1 else 1)  # alone, it reads while the last is stored
-        await self._pace.rest(now_s() - began_s)
+        await self._pace.rest(now_s() - began_s, nbytes, decoded_items)
         if not self.is_due_a_copy:
             raise Unavailable(f"{self.node} needs no copy any more")
 
