@@ -9,8 +9,13 @@ import pytest
 from efface.base.net.rpc import Address
 from efface.base.sensors import Totals
 from efface.cluster.control.calls import Stats
+from efface.placement.slowness.cores import Cores
+from efface.placement.slowness.stalls import Stalls
+from tests.simulation.loop import VirtualLoop
 from tests.simulation.scenarios import scenario
+from tests.simulation.sensors import SimulatedSensors
 from tests.simulation.slowness import SICKNESSES, slow_disk, slow_link, stall, throttled
+from tests.simulation.storage import Throttle
 
 REASONS = {
     "few_iops": "slow_disk",
@@ -148,6 +153,32 @@ async def test_a_starved_node_stays_slow_when_it_has_nothing_left_to_wait_for(cl
     await asyncio.sleep(30.0)
     assert thought_slow(world) == {("n1",)}
     world.machines["n1"].sensors.rivals = 0
+
+
+@scenario()
+async def test_a_starved_node_stays_slow_beside_peers_that_have_taken_its_load(clients):
+    patient, *peers = (world := clients.world).machines.values()
+    patient.sensors.rivals, patient.sensors.rates = 3, Totals(0.4, 2.0)
+    await world.until(lambda: thought_slow(world) != {("n1",)}, 5)
+    for peer in peers:
+        peer.sensors.rivals = 1
+    for _ in range(30):
+        await asyncio.sleep(1.0)
+        assert thought_slow(world) == {("n1",)}
+    patient.sensors.rivals = 0
+
+
+@pytest.mark.parametrize(("cpu_s", "is_doubtful"), [(0.4, True), (0.9, False)])
+def test_a_node_that_fills_its_own_cores_spends_none_on_tests(cpu_s, is_doubtful):
+    async def look():
+        (sensors := SimulatedSensors(loop, Throttle(loop))).rates = Totals(cpu_s, 3.0)
+        probing = asyncio.ensure_future((cores := Cores(sensors, Stalls(), 1.0)).run())
+        await asyncio.sleep(2)
+        probing.cancel()
+        return cores.is_doubtful()
+
+    loop = VirtualLoop()
+    assert loop.run(look(), 1000) == is_doubtful
 
 
 @scenario()

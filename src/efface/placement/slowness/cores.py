@@ -1,6 +1,7 @@
 """Whether the node gets a core when it has work. Other programs may take the cores, or a quota may stop the node."""
 
 import asyncio
+import math
 from collections import deque
 from typing import NamedTuple
 
@@ -11,6 +12,7 @@ from efface.placement.slowness.resource import PROBE_S
 from efface.placement.slowness.stalls import Stalls
 
 DOUBTFUL_RATIO, DOUBTFUL_STALLS_S = 1.0, 0.05
+FULL_SHARE = 0.75  # a node that gets so much of its cores is not starved, and cannot spare the time for tests
 KNOWN_S = 30.0  # for so long after a good test, the waits that the node had then raise no doubt
 WORST_RATIO = 8.0  # among nodes that are all stopped now and then, a higher one is only worse luck
 SPINS, SPIN_S, REST_S = 4, 0.01, 0.03  # a test is longer than a quota's period, and never holds the event loop for long
@@ -26,8 +28,10 @@ class Cores:
     notice = Notice("slow_cpu", "it is slow: its processes wait far longer for a core than other nodes' do", True)
     good_result, bad_result, heavy_load, times_peers_load = 2.0, 4.0, 0.5, 0.8
 
-    def __init__(self, sensors: Sensors, stalls: Stalls) -> None:
+    def __init__(self, sensors: Sensors, stalls: Stalls, cores: float) -> None:
+        """`cores` is the node's part of its machine's, or 0 if that is not known."""
         self._sensors, self._stalls = sensors, stalls
+        self._full_load = max(self.heavy_load, FULL_SHARE * cores) if cores else math.inf
         self._samples = deque([self._sample()], maxlen=3)
         self._known_ratio, self._known_until_s = 0.0, 0.0
 
@@ -58,6 +62,8 @@ class Cores:
 
         On few cores, a node's processes always wait for each other, since they wake together.
         """
+        if self.rates.cpu_s >= self._full_load:
+            return False
         stalled_s = self._samples[-1].stalled_s - self._samples[0].stalled_s
         known_ratio = self._known_ratio if now_s() < self._known_until_s else 0.0
         return stalled_s > DOUBTFUL_STALLS_S or self.wait_ratio > DOUBTFUL_RATIO + 1.5 * known_ratio

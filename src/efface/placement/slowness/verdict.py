@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 NOTICES = Disk.notice, Cores.notice, Link.notice
 LOOK_S = 0.25
 TIMES_THE_PEERS = 4
+STILL_TIMES_THE_PEERS = 2  # for a node that is slow already. It has shed its load, and its peers have taken that on
 LASTING_S = 0.8  # from the start of the first test that fails to the start of the last
 RETEST_S = 0.1
 # The rest after a doubt that has come to nothing doubles, up to one limit if the node passed its test, and up to
@@ -55,7 +56,7 @@ class Slowness:
         """`peers` gives a few nodes that are neither unfit nor slow."""
         self._env, self._peers, self._on_change = env, peers, on_change
         self._stalls = stalls = Stalls()
-        self._disk, self._cores = Disk(env.sensors, stalls), Cores(env.sensors, stalls)
+        self._disk, self._cores = Disk(env.sensors, stalls), Cores(env.sensors, stalls, env.cores)
         self._link = Link(env, stalls, peers, lambda: self._cores.rates)
         resources: list[Resource] = [self._disk, self._cores, self._link]
         self._resources = {resource.notice.name: resource for resource in resources}
@@ -147,7 +148,7 @@ class Slowness:
         found_s, usual = self._usual[resource]
         if now_s() > found_s + PEERS_BELIEVED_S:
             usual = await self._test_peers(resource)
-        return not _stands_out(resource, own, usual)
+        return not _stands_out(resource, own, usual, STILL_TIMES_THE_PEERS)
 
     async def _test(self, resource: Resource) -> Result:
         """All who ask during a test share it."""
@@ -188,8 +189,8 @@ class Slowness:
         self._on_change()
 
 
-def _stands_out(resource: Resource, own: Result, usual: Result) -> bool:
+def _stands_out(resource: Resource, own: Result, usual: Result, times: float = TIMES_THE_PEERS) -> bool:
     is_overloaded = own.load >= max(resource.heavy_load, resource.times_peers_load * usual.load)
-    is_far_worse = own.value > max(resource.good_result, TIMES_THE_PEERS * usual.value)
+    is_far_worse = own.value > max(resource.good_result, times * usual.value)
     is_bad_alone = own.value > resource.bad_result and usual.value <= resource.good_result
     return not is_overloaded and (is_far_worse or is_bad_alone)
