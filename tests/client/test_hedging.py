@@ -1,6 +1,7 @@
 """One sick node costs the client's reads almost nothing, and the client does not add to an overload."""
 
 import asyncio
+import itertools
 import socket
 import threading
 import time
@@ -113,6 +114,31 @@ def test_when_all_nodes_are_slow_few_reads_are_sent_twice(node, connect, monkeyp
     for _ in range(40):
         client.search("t", "x")
     assert 40 < sum(request.method == "POST" for each in nodes for request in each.requests) <= 40 + 4 + 4
+
+
+@pytest.mark.parametrize("overload", ["late", "shed"])
+def test_overloaded_replicas_are_not_asked_again_through_other_nodes(node, connect, monkeypatch, overload):
+    def answer(request):
+        if request.method != "POST":
+            return 200, {"shards": 1, "dim": 2, "urls": [each.url for each in replicas]}
+        if request.body["text"] == "heavy" and overload == "late":
+            time.sleep(0.3)
+        elif request.body["text"] == "heavy" and next(tries) % 4:
+            return problem(429)
+        return 200, HITS
+
+    monkeypatch.setattr(latency, "LONGEST_HEDGE_S", latency.LEAST_HEDGE_S)
+    monkeypatch.setattr("efface.client.lookout.Lookout.doubt", lambda *_: None)  # which a crowded machine would cause
+    client, (*replicas, other) = cluster(node, connect, 3)
+    tries = itertools.count(1)
+    for each in *replicas, other:
+        each.answer = answer
+    for _ in range(2 * routing.CALLS_BEFORE_LOOKUP):
+        client.search("routed", "x")
+    for _ in range(3):
+        client.search("routed", "heavy")
+    heavy = [sum((r.body or {}).get("text") == "heavy" for r in each.requests) for each in (*replicas, other)]
+    assert min(heavy[:2]) >= 3 and not heavy[2]
 
 
 def test_when_all_nodes_fail_a_call_pauses_before_it_tries_the_next(node, connect, monkeypatch):

@@ -37,10 +37,15 @@ class Router:
         # Sets and not counts, since threads may share them.
         self.under_way = {lane: {node: set[object]() for node in nodes} for lane in get_args(Lane)}
 
-    async def choose(self, tenant: str | None, tried: Sequence[Node], lane: Lane) -> Node:
-        """`tried` are the nodes that this call has asked already. One that seems gone is asked only if all do."""
+    async def choose(self, tenant: str | None, tried: Sequence[Node], lane: Lane, was_shed: bool = False) -> Node:
+        """`tried` are the nodes that this call has asked already. One that seems gone is asked only if all do.
+
+        A call that `was_shed` stays with the tenant's replicas. Any other node would only pass it on to them.
+        """
         if len(self.nodes) == 1:
             return self.nodes[0]
+        if was_shed and len(replicas := self._ready_replicas(tenant)) > 1:
+            return min(replicas, key=lambda node: (tried.count(node), self._lookout.reads.rank(node)))
         self._turn += 1
         lookout, turn, under_way = self._lookout, self._turn, self.under_way[lane]
         for nodes in (self._route(tenant), self.nodes):
@@ -71,11 +76,15 @@ class Router:
         return _quick_one(list(filter(lookout.is_ready, nodes)), latencies)
 
     def stand_in(self, tenant: str | None, asked: Sequence[Node]) -> Node | None:
-        """For a further copy of a read."""
-        for nodes in (self._route(tenant), self.nodes):
+        """For a further copy of a read. If several replicas are late with it, no other node would be quicker."""
+        replicas = self._ready_replicas(tenant)
+        for nodes in (replicas, self.nodes if len(replicas) < 2 else ()):
             if ready := [node for node in nodes if node not in asked and self._lookout.is_ready(node)]:
                 return _quick_one(ready, self._lookout.reads)
         return None
+
+    def _ready_replicas(self, tenant: str | None) -> list[Node]:
+        return list(filter(self._lookout.is_ready, self._route(tenant)))
 
     def _route(self, tenant: str | None) -> Sequence[Node]:
         route = self._routes.get(tenant) if tenant else None

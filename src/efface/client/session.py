@@ -144,7 +144,8 @@ class Session:
                     continue
                 if believed := unproven.refusal_after(node, failure):
                     raise after_some(believed) if doubted else believed
-                node = await router.choose(tenant, tried, lane)
+                was_shed = lane == "read" and isinstance(failure, Overloaded)
+                node = await router.choose(tenant, tried, lane, was_shed)
                 out_of_time = time.monotonic() >= min(deadline, ends) and node in tried
                 if partial is not None and (out_of_time or len(tried) >= PARTIAL_ATTEMPTS):
                     return partial
@@ -155,7 +156,7 @@ class Session:
                     turn.end()
                     await self.pause(pauses)
                     turn = await self._take_turn(call)
-                    node = await router.choose(tenant, tried, lane)
+                    node = await router.choose(tenant, tried, lane, was_shed)
                 elif call in ailing:
                     turn.end()
                     turn = await self._take_turn(call)
