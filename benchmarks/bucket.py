@@ -162,11 +162,28 @@ class Load:
         )
 
 
-def log_cpu_s(cluster: NodeGroup, node: int) -> float:
-    with contextlib.suppress(KeyError, psutil.Error):
-        children = psutil.Process(cluster.pid(node)).children(recursive=True)
-        return sum(sum(child.cpu_times()[:2]) for child in children if child.name() == "efface-log")
-    return 0.0
+def cpu_s(cluster: NodeGroup) -> Counter[str]:
+    """By kind of process. The first node's log process is the recorder, and the rest are the load and the buckets."""
+    used, rest = Counter[str](), {psutil.Process(), *psutil.Process().children()}
+    for node in range(len(cluster.configs)):
+        with contextlib.suppress(KeyError, psutil.Error):
+            rest.discard(supervisor := psutil.Process(cluster.pid(node)))
+            for process in supervisor.children(recursive=True):
+                kind = process.name().removeprefix("efface-").rstrip("-0123456789")
+                used["recorder" if (node, kind) == (0, "log") else kind] += sum(process.cpu_times()[:2])
+    for process in rest:
+        used["the rest"] += sum(process.cpu_times()[:2])
+    return used
+
+
+@contextlib.contextmanager
+def metered(cluster: NodeGroup, buckets: Buckets) -> Iterator[None]:
+    before, used_s, began_s = buckets.counts(), cpu_s(cluster), time.monotonic()
+    yield
+    seconds = time.monotonic() - began_s
+    for name, counts in buckets.counts().items():
+        print(f"    {name}, a second:", *(f"{kind} {n / seconds:.1f}" for kind, n in (counts - before[name]).items()))
+    print("    cores:", *(f"{kind} {s / seconds:.2f}" for kind, s in (cpu_s(cluster) - used_s).items()), flush=True)
 
 
 async def run_phase(cluster: LocalCluster, buckets: Buckets, load: Load, phase: str, seconds: float) -> None:
@@ -178,12 +195,8 @@ async def run_phase(cluster: LocalCluster, buckets: Buckets, load: Load, phase: 
         load.usable = load.usable[1:]
         harm = signal.SIGKILL if fault == "kill" else signal.SIGSTOP
         asyncio.get_running_loop().call_later(seconds / 3, cluster.signal, 0, harm)
-    before, cpu_s = buckets.counts(), log_cpu_s(cluster, 0)
-    print(phase, *await load.run(list(map(float, rates)), seconds), sep="\n    ")
-    for name, counts in buckets.counts().items():
-        print(f"    {name}, a second:", *(f"{kind} {n / seconds:.1f}" for kind, n in (counts - before[name]).items()))
-    if fault not in ("kill", "freeze"):
-        print(f"    the recorder's process: {(log_cpu_s(cluster, 0) - cpu_s) / seconds:.3f} cores", flush=True)
+    with metered(cluster, buckets):
+        print(phase, *await load.run(list(map(float, rates)), seconds), sep="\n    ")
 
 
 def mend(cluster: LocalCluster, buckets: Buckets, load: Load, phase: str) -> None:
@@ -235,6 +248,21 @@ async def measure(cluster: LocalCluster, buckets: Buckets, given: argparse.Names
         await asyncio.to_thread(restore, cluster, buckets, load)
 
 
+@contextlib.contextmanager
+def on_buckets(
+    nodes: int, shards: int, places: int, delays: list[str], given: dict[str, str]
+) -> Iterator[tuple[LocalCluster, Buckets]]:
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        buckets = Buckets(folder / "minio", places, delays, stack)
+        settings: dict[str, object] = {"snapshot_interval_s": 0, "builtin_workers": False, "stores": 1, "workers": 1}
+        settings |= {"bundle_path": "s3://home/bundle", "snapshot_dir": "s3://home/snapshots"}
+        settings |= {"bundle_mirrors": ",".join(buckets.mirrors)} if buckets.mirrors else {}
+        cluster = stack.enter_context(LocalCluster(folder / "cluster", nodes, shards, **settings | given))
+        cluster.wait_healthy()
+        yield cluster, buckets
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--nodes", type=int, default=3)
@@ -246,15 +274,8 @@ def main() -> None:
     parser.add_argument("--restore", action="store_true")
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     given = parser.parse_args()
-    with contextlib.ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        buckets = Buckets(folder / "minio", given.places, given.delays.split(","), stack)
-        settings: dict[str, object] = {"snapshot_interval_s": 0, "builtin_workers": False, "stores": 1, "workers": 1}
-        settings |= {"bundle_path": "s3://home/bundle", "snapshot_dir": "s3://home/snapshots"}
-        settings |= {"bundle_mirrors": ",".join(buckets.mirrors)} if buckets.mirrors else {}
-        settings |= split_settings(given.set)
-        cluster = stack.enter_context(LocalCluster(folder / "cluster", given.nodes, given.shards, **settings))
-        cluster.wait_healthy()
+    settings = split_settings(given.set)
+    with on_buckets(given.nodes, given.shards, given.places, given.delays.split(","), settings) as (cluster, buckets):
         with Client(cluster.client_toml) as client:
             for tenant in range(TENANTS):
                 client.put_tenant(f"t{tenant}", dim=DIM)

@@ -22,7 +22,7 @@ import re
 import sys
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any
@@ -231,23 +231,23 @@ class Table:
             kind: np.array([call for part in parts for call in part.calls.get(kind, [])]).reshape(-1, 2)
             for kind in ("search", "blocked", "write", "lag")
         }
-        self._looks = sorted((look for part in parts for look in part.looks), key=lambda look: look[0])
+        self.looks = sorted((look for part in parts for look in part.looks), key=lambda look: look[0])
 
-    def _taken(self, kind: str, start: float, end: float) -> np.ndarray:
+    def taken(self, kind: str, start: float, end: float) -> np.ndarray:
         due, taken = self._calls[kind].T
         return taken[(start <= due) & (due < end)]
 
-    def _ms(self, kind: str, start: float, end: float, quantile: float = 0.99) -> float:
-        taken = self._taken(kind, start, end)
+    def ms(self, kind: str, start: float, end: float, quantile: float = 0.99) -> float:
+        taken = self.taken(kind, start, end)
         return 1000 * np.quantile(taken, quantile, method="higher") if len(taken) else math.nan
 
     def row(self, start: float, end: float, settled_s: float = 0.0) -> str:
-        searches, span = self._taken("search", start, end), (start + settled_s, end)
-        looks = [look for look in self._looks if start <= look[0] < end]
+        searches, span = self.taken("search", start, end), (start + settled_s, end)
+        looks = [look for look in self.looks if start <= look[0] < end]
         named = Counter(name for _, names, _ in looks for name in names)
         first = {name: due - start for due, names, _ in reversed(looks) for name in names}
         moves = Counter[str]()
-        for (_, _, before), (due, _, after) in itertools.pairwise(self._looks):
+        for (_, _, before), (due, _, after) in itertools.pairwise(self.looks):
             for name, count in after.items():
                 if start <= due < end and (change := count - before.get(name, 0)):
                     moves[f"{name}{'+' if change > 0 else '-'}"] += abs(change)
@@ -256,14 +256,15 @@ class Table:
             for name, count in sorted(named.items())
         ]
         return (
-            f"{start:4.0f}-{end:<4.0f} {self._ms('search', *span, 0.5):11.1f} {self._ms('search', *span):6.0f}"
+            f"{start:4.0f}-{end:<4.0f} {self.ms('search', *span, 0.5):11.1f} {self.ms('search', *span):6.0f}"
             f" {100 * np.isinf(searches).mean():8.3f} {100 * (searches > SLOW_S).mean():7.3f}"
-            f" {self._ms('blocked', *span):12.0f} {self._ms('write', *span):10.0f} {self._ms('lag', *span):8.0f}"
+            f" {self.ms('blocked', *span):12.0f} {self.ms('write', *span):10.0f} {self.ms('lag', *span):8.0f}"
             f"  {', '.join(blame) or '-'}; {' '.join(f'{what}{n}' for what, n in sorted(moves.items())) or '-'}"
         )
 
 
-def report(options: argparse.Namespace, parts: list[Seen]) -> None:
+def report(options: argparse.Namespace, parts: list[Seen]) -> bool:
+    """Returns whether every answer was right."""
     table = Table(parts)
     print(f"second 0 was at {options.start_at:.1f}; times in ms", Table.HEAD, sep="\n")
     for start in range(0, options.seconds, options.window_s):
@@ -277,10 +278,10 @@ def report(options: argparse.Namespace, parts: list[Seen]) -> None:
         print(f"{text}: {count}")
     wrong = sum((part.wrong for part in parts), Counter())
     print(f"WRONG: {dict(wrong)}" if wrong else "every answer was right")
-    sys.exit(bool(wrong))
+    return not wrong
 
 
-def main() -> None:
+def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("stage", choices=("load", "run"))
     parser.add_argument("client_toml")
@@ -296,13 +297,21 @@ def main() -> None:
     parser.add_argument("--start-at", type=float, default=time.time() + 2, help="Unix time of second 0")
     parser.add_argument("--fault", action="append", default=[], metavar="START:END")
     parser.add_argument("--certified-within-s", type=float, default=120, help="of the end; 0 does not wait")
-    options = parser.parse_args()
+    return parser.parse_args(arguments)
+
+
+def perform(options: argparse.Namespace) -> list[Seen]:
     is_load = options.stage == "load"
     jobs = ["load"] * options.processes if is_load else [*["search"] * options.processes, "change", "watch"]
+    blocked_at[:] = 0
     with ProcessPoolExecutor(len(jobs), multiprocessing.get_context("fork")) as pool:
-        parts = list(pool.map(work, itertools.repeat(options), itertools.count(), jobs))
-    if not is_load:
-        report(options, parts)
+        return list(pool.map(work, itertools.repeat(options), itertools.count(), jobs))
+
+
+def main() -> None:
+    parts = perform(options := parse())
+    if options.stage == "run":
+        sys.exit(not report(options, parts))
 
 
 if __name__ == "__main__":

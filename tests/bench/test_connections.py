@@ -38,6 +38,13 @@ async def stays_silent(reader, writer):
     await reader.read()
 
 
+async def is_loading(reader, writer):
+    writer.write(proof_reply(await reader.readuntil(b"\r\n\r\n")))
+    status = 503 if b"/readyz" in await reader.readuntil(b"\r\n\r\n") else 200
+    writer.write(b"HTTP/1.1 %d X\r\ncontent-length: 0\r\n\r\n" % status)
+    await reader.read()
+
+
 async def is_frozen(reader, writer):
     await reader.read()
 
@@ -80,3 +87,8 @@ async def test_requests_that_no_node_answers_time_out(monkeypatch, behaviour):
 async def test_a_node_that_does_not_answer_gets_no_second_request_while_another_is_less_busy():
     settled = await outcomes([answers, stays_silent], [0, 1], LeastBusyPool, lanes=8)
     assert [status for _, status, _ in settled].count(200) >= CALLS - 1
+
+
+async def test_the_least_busy_node_is_not_one_that_is_still_loading():
+    settled = await outcomes([answers, is_loading], [0, 1], LeastBusyPool)
+    assert {status for _, status, _ in settled} == {200}

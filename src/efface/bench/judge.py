@@ -126,6 +126,8 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
         figures[f"{phase}_p50_ms"], figures[f"{phase}_p99_ms"] = map(tally.latency.quantile_ms, (0.5, 0.99))
     seconds = between(marks.burst, marks.last)
     report.require("worst_window_p99_ms", worst_window_p99_ms(seconds), most=SEARCH_P99_MS)
+    tails_ms = [tally.latency.quantile_ms(0.99) or 0 for tally in seconds]
+    figures["slow_seconds"] = [at_s for at_s, tail_ms in enumerate(tails_ms) if tail_ms > SEARCH_P99_MS]
     failed = sum((judged := Tally.total(seconds)).failed.values())
     report.require("failed_share", ratio(failed, failed + judged.answered), most=FAILED_SHARE)
     figures["failed"], figures["cached_share"] = judged.failed, ratio(burst.cached, burst.answered)
@@ -153,6 +155,11 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
     figures["summary_missing_max_s"] = _quantile(evidence, "summary missing", 1)
     if missing_s := evidence.timings.get("summary missing"):
         figures["summaries_away_share"] = float(np.mean(missing_s)) / max(1, figures["last_rebuild_s"])
+    if settings.get("sick"):
+        figures["sick_named_after_s"] = named_s = _quantile(evidence, "sick named", 0)
+        lapses = [at_s for at_s in evidence.timings.get("sick unnamed", ()) if at_s > (named_s or math.inf)]
+        figures["sick_cleared_after_s"] = min(lapses, default=None)
+        figures["sound_nodes_named"] = bool(counts.get("sound named"))
     if settings.get("backlog"):
         figures["behind_backlog_max_s"] = _quantile(evidence, "behind backlog", 1)
         figures["backlog_drained_s"] = _quantile(evidence, "backlog drained", 1)

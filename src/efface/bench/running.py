@@ -23,12 +23,14 @@ from efface.bench.profiles import profile_of
 from efface.bench.results import Evidence, Marks, Reading, Run, Tally
 from efface.bench.victims import Victims
 from efface.bench.workload import RECORDS_PER_BLOCK, Stream, tenant_name
+from efface.client import AsyncClient
 from efface.client.access import find_nodes
 
 SEARCHES_PER_PROCESS_WITH_TLS_S = 4000  # or through the whole client
 OTHER_PROCESSES = 2  # One erases, and one writes.
 LEAD_S = 2.0
 SICK_LEAD_S = 5.0
+STATUS_S = 0.25  # Between looks at whom the cluster names meanwhile.
 OVERRUN_S = 2  # The other parts may see the end a poll later, and their last second must have the full load.
 BLOCKS_AUDITED = 100
 SUMMARIES_AUDITED = 25_000
@@ -85,7 +87,7 @@ async def run(
             writes = crew.do(bystanders.carry_on, plan, victims, clock, stop)
             erasures = crew.do(erasing.erase, plan, aims, victims, clock, stop)
             tickets = asyncio.gather(*([crew.do(backlog.keep_writing, plan, clock, stop)] if plan.backlog else []))
-            sickness = asyncio.ensure_future(_sick_in_burst(plan, clock, sicken))
+            sickness = asyncio.ensure_future(_sick_in_burst(plan, clock, sicken, client, status := Evidence()))
             try:
                 following = _follow(plan, clock, signalled)
                 marks = await _unless_failed(following, searches, writes, erasures, tickets, sickness)
@@ -93,7 +95,7 @@ async def run(
                 sickness.cancel()
     searched, written, erased = await searches, await writes, await erasures
     evidence = Evidence().absorb(written.evidence, erased.evidence, *(share.evidence for share in searched))
-    evidence.absorb(*await tickets)
+    evidence.absorb(status, *await tickets)
     samples = [sample for share in searched for sample in share.samples]
     if not signalled.is_set():
         times = {aim.victim: (aim.due_s, erased.acknowledged_s.get(aim.victim, math.inf)) for aim in aims}
@@ -109,10 +111,20 @@ async def run(
     return Run(seconds, erased.acknowledged_s, marks, cluster_nodes, generator_cpu_s, evidence, signalled.is_set())
 
 
-async def _sick_in_burst(plan: Plan, clock: Clock, sicken: Sicken) -> None:
+async def _sick_in_burst(plan: Plan, clock: Clock, sicken: Sicken, client: AsyncClient, seen: Evidence) -> None:
     """It begins a little before the first erasure, since the limits hold from 5 s after a node has fallen sick."""
-    await asyncio.sleep(clock.until(plan.burst_at_s - SICK_LEAD_S))
+
+    async def look() -> None:
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(2 * STATUS_S):
+                first, *others = (node.state != "active" for node in (await client.cluster()).nodes)
+            seen.time("sick named" if first else "sick unnamed", clock.now() - onset_s)
+            seen.count("sound named", any(others))
+
+    await asyncio.sleep(clock.until(onset_s := plan.burst_at_s - SICK_LEAD_S))
     with sicken():
+        while plan.sick and clock.until(plan.burst_at_s + plan.burst_s) > 2 * STATUS_S:
+            await asyncio.gather(look(), asyncio.sleep(STATUS_S))
         await asyncio.sleep(clock.until(plan.burst_at_s + plan.burst_s))
 
 
