@@ -12,6 +12,7 @@ from efface.bundle.stores.objects import Conflict, ObjectStore
 from efface.bundle.tail import Bundle
 
 PARALLEL = 16
+FRAMES_A_STEP = 16  # the log appender collects, and an erasure needs dozens of turns of its loop
 
 
 class Entries(NamedTuple):
@@ -31,7 +32,8 @@ async def read(bundle: Bundle, names: Iterable[str]) -> AsyncIterator[tuple[str,
             reads = [group.start(bundle.store.get(name)) for name in some]
         async for [(name, done)] in paced(zip(some, reads, strict=True), 1):
             if stored := done.result():
-                yield name, segments.contents_of(bundle, stored.data)
+                steps = paced(segments.frames_in(bundle, stored.data), FRAMES_A_STEP)
+                yield name, segments.joined([frame async for step in steps for frame in step])
 
 
 async def shard_entries(places: Iterable[Bundle], shard: int) -> Entries:

@@ -9,7 +9,7 @@ import re
 import secrets
 import struct
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -120,18 +120,32 @@ def _head(salt: bytes, number: int, length: int) -> bytes:
     return head + _CHECKSUM.pack(zlib.crc32(head))
 
 
-def contents_of(bundle: Bundle, data: bytes) -> Opened:
-    opened, last, at = dict[int, list[Record]](), 0, 0
+Frame = tuple[int, list[Record] | None]  # its number, and its records unless this copy of it has not opened
+
+
+def frames_in(bundle: Bundle, data: bytes) -> Iterator[Frame]:
+    opened, at = set[int](), 0
     while 0 <= (at := data.find(_MAGIC, at)) <= len(data) - _HEAD.size - _CHECKSUM.size:
         head, start = data[at : at + _HEAD.size], at + _HEAD.size + _CHECKSUM.size
         _, salt, number, length = _HEAD.unpack(head)
         at += 1
         if data[start - _CHECKSUM.size : start] == _CHECKSUM.pack(zlib.crc32(head)) and start + length <= len(data):
-            last, at = max(last, number), start + length
+            records, at = None, start + length
             if number not in opened:
                 with contextlib.suppress(ArchiveError):
-                    opened[number] = unseal(bundle.key(salt), FOLDER, data[start:at], list[Record])
+                    records = unseal(bundle.key(salt), FOLDER, data[start:at], list[Record])
+                    opened.add(number)
+                yield number, records
+
+
+def joined(frames: list[Frame]) -> Opened:
+    opened = {number: records for number, records in frames if records is not None}
+    last = max((number for number, _ in frames), default=0)
     return Opened([record for number in sorted(opened) for record in opened[number]], len(opened) > last)
+
+
+def contents_of(bundle: Bundle, data: bytes) -> Opened:
+    return joined(list(frames_in(bundle, data)))
 
 
 def entries_in(bundle: Bundle, data: bytes) -> list[Entry]:
