@@ -75,7 +75,11 @@ async def test_a_copy_needs_the_word_which_certificates_list_and_which_covers_no
     assert await backups.trust(Bundle.of(shop.world.config, shop.bundle))
     trusted = dict(shop.bundle.objects)
     assert await serves(shop) and await is_doubted(shop)
-    assert "copy of the recovery bundle" in " ".join((await shop.ask("cluster")).warnings)
+
+    async def warns():
+        return "copy of the recovery bundle" in " ".join((await shop.ask("cluster")).warnings)
+
+    assert await within(3, warns)  # which heartbeats carry
     assert not await backups.trust(Bundle.of(shop.world.config, shop.bundle))
     stop_all(shop)
     put_back(shop.bundle, trusted)

@@ -42,7 +42,7 @@ class Holding:
         self._appender, self._recorder, self._collector = appender, recorder, collector
         self._recorded = self.noted = 0
         self._latest: _Recording | None = None
-        env.net.handle(calls.AppendToBundle, self._append)
+        env.net.handle(calls.AppendToBundle, self.append)
 
     @property
     def held(self) -> int:
@@ -57,7 +57,7 @@ class Holding:
     def learn(self, held: int, is_noted: bool) -> None:
         self._recorded, self.noted = max(self._recorded, held), max(self.noted, held * is_noted)
 
-    async def _append(self, call: calls.AppendToBundle) -> int:
+    async def append(self, call: calls.AppendToBundle) -> int:
         await self._log.reach(position := call.position)
         if self._log.feed.link(position) != call.link or not self._state.bundle.shared or not self._site.booted:
             raise Unavailable(f"{self._env.node} cannot write to the recovery bundle yet")
