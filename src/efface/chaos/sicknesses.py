@@ -94,7 +94,7 @@ def _slow_link(patient: Patient, shape: Shape, both_ways: bool = False) -> Itera
 @contextlib.contextmanager
 def _starved(patient: Patient) -> Iterator[None]:
     """It shares one core with busy loops."""
-    cores = sorted(os.sched_getaffinity(0))
+    cores = sorted(os.sched_getaffinity(patient.processes[0].pid))
 
     def confine(to: list[int]) -> None:
         for process in patient.processes:

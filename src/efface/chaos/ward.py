@@ -1,6 +1,7 @@
 """A throw-away cluster for measurements, in which a node can be made sick. Each has its own network and disk."""
 
 import contextlib
+import os
 import signal
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,11 +17,18 @@ from efface.cluster.etcd.notes import memory_path
 from efface.node.local import NodeGroup
 
 ZONES = 3
+LEAST_CORES = 2  # for each node, or else they share all
 DISK_BYTES = 256 << 30  # sparse
 
 
 def obstacle(sickness: str) -> str | None:
     return sandbox.obstacle() or sicknesses.obstacles().get(sicknesses.SICKNESSES[sickness].needs)
+
+
+def _cores_of(node: int, nodes: int) -> list[int]:
+    """Each node has a host of its own, and so takes all the cores that it may use to be its own."""
+    cores = sorted(os.sched_getaffinity(0))
+    return cores[node::nodes] if len(cores) >= LEAST_CORES * nodes else cores
 
 
 class Ward(NodeGroup):
@@ -29,7 +37,7 @@ class Ward(NodeGroup):
         self.sandbox, self._disks = box, disks
 
     def prefix(self, node: int) -> list[str]:
-        return self.sandbox.prefix(node)
+        return [*self.sandbox.prefix(node), "taskset", "-c", ",".join(map(str, _cores_of(node, len(self._disks))))]
 
     def kill(self, node: int) -> None:
         """It does not wait for the node's ports, which can never be bound from outside the node's own network."""
@@ -56,7 +64,8 @@ def open_ward(folder: Path, nodes: int, shards: int | None, settings: dict[str, 
             disk.format(folder / "disks" / f"{node}.image", DISK_BYTES)
             undo.callback(sandbox.run, "umount", "--lazy", disk.folder)
         addresses = [f"{sandbox.host(node)}:{sandbox.PORT}@zone{node % ZONES}" for node in range(nodes)]
-        usual = {"tls": False, "builtin_workers": True, "nightly_at": ""}
+        usual: dict[str, Any] = {"tls": False, "builtin_workers": True, "nightly_at": ""}
+        usual |= layout.processes_for(len(os.sched_getaffinity(0)) / nodes, shards or layout.DEFAULT_SHARDS)
         layout.init_cluster(folder / "cluster", addresses, shards, usual | settings)
         ward = Ward(folder / "cluster", box, disks)
         for node, config in enumerate(ward.configs):

@@ -232,8 +232,11 @@ def _write_node(root: Path, template: NodeConfig, member: Member, seed: bytes) -
 def _defaults(members: Sequence[Member], shards: int) -> dict[str, Any]:
     """The settings whose defaults depend on the nodes. Their machines are taken to be like this one."""
     cores = resources.cores() / max(Counter(member.machine for member in members).values())
+    return {"tls": not all(member.is_loopback for member in members)} | processes_for(cores, shards)
+
+
+def processes_for(cores: float, shards: int) -> dict[str, Any]:
     return {
-        "tls": not all(member.is_loopback for member in members),
         # Few and busy: a search costs about half as much in a process that is seldom woken for it alone.
         "workers": min(8, math.ceil(cores / 3)),
         "stores": max(1, min(8, shards, int(cores * 0.8))),
