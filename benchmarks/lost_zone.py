@@ -36,6 +36,7 @@ from efface.node.local import NodeGroup
 ZONES = 3
 CALM_S, LEAD_S, TRIAL_S, WARM_UP_S = 5, 1.5, 7, 2
 CHUNK_WRITES_A_NODE = 2000 / 45  # a second, as in docs/scaling.md
+SEARCHES_A_PROCESS = 2000
 FAILED_SHARE = 0.001
 PEAK_WITHIN = 1.1  # times the highest rate that has held
 CORES = sorted(os.sched_getaffinity(0))
@@ -67,7 +68,7 @@ class Zones(NodeGroup):
         used = dict[str, float]()
         for node in set(range(len(self.configs))).difference(self.lost):
             for process in psutil.Process(self.pid(node)).children(recursive=True):
-                kind = process.name().removeprefix("efface-").rstrip("-0123456789")
+                kind = process.name().removeprefix("efface-").rstrip("-.0123456789")
                 used[kind] = used.get(kind, 0.0) + sum(process.cpu_times()[:2])
         return used
 
@@ -150,13 +151,13 @@ def main() -> None:
         common = [
             str(zones.client_toml),
             f"--chunks={given.chunks}",
-            f"--processes={max(1, min(left - 2, 2 * given.nodes))}",
         ]
         common += [f"--write-rate={CHUNK_WRITES_A_NODE * given.nodes}", f"--erasure-rate={given.nodes / 2}"]
 
         def load(rate: float, seconds: int) -> argparse.Namespace:
             times = f"--rate={rate}", f"--seconds={seconds}", f"--start-at={time.time() + LEAD_S}"
-            return sick_node.parse(["run", *common, *times, *given.load_options])
+            processes = max(1, min(left - 2, math.ceil(rate / SEARCHES_A_PROCESS)))  # each must learn every route
+            return sick_node.parse(["run", *common, *times, f"--processes={processes}", *given.load_options])
 
         sick_node.perform(sick_node.parse(["load", *common, *given.load_options, f"--processes={min(left, 4)}"]))
         with Client(zones.client_toml) as client:

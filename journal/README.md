@@ -168,6 +168,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [A node that half works](sick-nodes.md)
 - [Nodes as pods](kubernetes.md)
 - [Finding a slow node, and going round it](slow-nodes.md)
+- [A lost zone at peak load](lost-zone.md)
 - [Other tenants beside an import](neighbours.md)
 - [Service after a stall](thaw.md)
 - [Full disks](full-disks.md)

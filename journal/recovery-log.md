@@ -85,9 +85,32 @@ One recorder took 5,000 entries a second on 0.6 core, without the calls that bri
 shared with MinIO, entries failed. The target sends about 500, for which it took 0.25 core. Most of that is the 200
 requests a second to two buckets, whatever they hold.
 
+## Whether it limits a large cluster
+
+At 120 writes and 50 erasures a second, seven nodes once gave a write's p50 of 185 ms and a `blocked` p99 of 481.
+**The recovery log was not the cause.** With the relay's delays, seven simulated nodes give 70 and 107 ms. Real ones use 3.7 cores for that load
+(stores 1.1, etcd 0.6, log processes 0.6, the buckets and the load 0.65), and had shared four. On eight crowded cores they gave 90 and 209 ms.
+
+`benchmarks/recorder.py` sends entries over TLS to one recorder with two places. One run of 4 s each, on a crowded machine:
+
+| Entries a second, and their bytes | 500; 300 | 500; 100,000 | 2,000; 7,000 | 5,000; 300 | 10,000; 300 | 20,000; 300 |
+| --- | --- | --- | --- | --- | --- | --- |
+| p50; p99, ms | 61; 87 | 71; 100 | 66; 94 | 63; 88 | 73; 160 | 1,585; 2,448 |
+| Cores of its process | 0.35 | 0.49 | 0.45 | 0.49 | 0.73 | 1.02 |
+
+So it takes twenty times the target's 500. An entry costs about 40 µs, and the rest is for the requests to the buckets.
+
+**A place got 75 PUTs a second in a failover,** for two reasons.
+
+- Erasures kept away from a recorder for a minute after one late answer, while writes returned to it in 2 s. So two recorders wrote. In the simulation,
+  a stall of 1 s left 80 to 86 PUTs a second to the end of the run. Both now use one router, which tries again after 125 ms and doubles that. The second
+  after the thaw has 80, the next 67, and then there are 50 again.
+- Checkpoints and purges are PUTs too. In a real failover just after erasures, the mirror got 48 a second and the bundle 72. That is not cured:
+  a purge rewrites a sheet for each person, whatever the recorder's pace.
+
 ## What stands in the way
 
-- Seven nodes missed the aims of 70 ms and 130 ms on those four crowded cores. They have not been timed on idle ones.
+- Seven nodes missed the aims of 70 ms and 130 ms on crowded cores. They have not been timed on idle ones.
 - Only a later entry or a checkpoint shows that a shard's last segments were deleted. So with no mirror they are [written twice](bugs/last_entry_in_one_object.md).
 - That restore, with the check of its 3,000 records, took 221 s. It reads the outage's 8,000 or so segments several times, 16 at once.
 - A node with no majority reads every run of the last half minute for each question about a token.

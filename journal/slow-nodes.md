@@ -89,3 +89,34 @@ code after 3.7 and 2.1 s. From 5 s on, the writes' p99 was 163 and 61 ms, and th
 named within 15 s in none of 16 runs. The peers do not excuse the node, as we had guessed. It passes its own test: a resent ping takes 200 ms,
 so it nearly always overlaps a stall, and is discarded. Counting the part of such a trip that came after the stall also named none in 16 runs, and was not kept.
 Subtracting the length of both ends' stalls [has cured it](bugs/lossy_node_unnamed.md).
+
+## At the full rate of erasures
+
+`benchmarks/sick_kinds.py --at-once 4 -- --scale 0.15 --burst-s 20 --calm-s 6 --erasures 2667 --write-rate 2000 --rate 2400` ran three times on an otherwise idle
+machine of 32 cores, with the disks in memory. Each cluster shared eight cores with its load. The host held cores back in the first two. **None of the 24 runs was valid,**
+and there was no healthy run to compare with.
+
+| | Named after, s | `blocked` p99, ms | Worst search p99, ms |
+| --- | --- | --- | --- |
+| `throttled_cpu` | 3.0; 3.0; 4.6 | 140; 148; 125 | 643; 824; 537 |
+| `starved_cpu` | **9.3**; 3.8; 2.1 | 1,091; 95; 130 | 1,227; 516; 209 |
+| `few_iops` | 4.9; 2.7; **6.3** | 140; 75; 1,365 | 2,229; 2,414; 247 |
+| `narrow_disk` | 4.1; **5.1; 5.1** | 94; 157; 89 | 2,018; 436; 2,229 |
+| `lossy_link` | 1.9; 2.1; 2.1 | 127; 196; 110 | 2,018; 2,251; 66 |
+| `late_link` | 2.6; 2.5; 2.4 | 74; 72; 146 | 2,614; 143; 1,133 |
+| `narrow_link` | 2.7; 2.2; 2.4 | 140; 133; 142 | 1,439; 284; 128 |
+| `flapping_link` | 3.9; 3.4; 3.7 | 172; 156; 156 | 2,100; 383; 1,542 |
+
+The seconds in which the misses fell show three causes. The first two have been mended since, and **not timed again** at this load.
+
+- **Searches were slow after the sickness had ended,** in the purge, and the load's own lag reached 380 ms. Each node of the sandbox has an address of its own, so it took
+  all eight cores for its own. The three allowed their background work 18 cores. The sandbox now gives each node a third of the cores, and sizes its processes by that.
+- **Late erasures came in bunches 15 s apart,** whatever the sickness. That is the period of the recovery log's collector, which runs in the log appender's process.
+  It opened a whole segment in one step, at 14 µs a frame and some thousands of frames a round, and an erasure needs dozens of turns of that loop. It now opens 16 frames a step.
+- **A verdict that comes after 5 s** leaves the first erasures to the sick node. That is not mended. With 600 chunks written a second, a disk of 1 MiB/s was named only
+  after 10 s, since the light probe finds it only once it is congested.
+
+We had suspected the recorder, etcd's leader and the witnesses. After the verdict no run showed any of them holding calls up.
+With a third of those erasures, on four crowded cores, one run each was valid for six kinds; `flapping_link` gave 61 and 110 ms, and `narrow_disk` 23 and 107.
+
+A slow node was cleared as soon as its peers' result was a quarter of its own, which their taking its load can cause. It now stays slow down to twice theirs.
