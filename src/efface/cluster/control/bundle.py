@@ -63,7 +63,8 @@ class BundleState(Struct):
                 self.holds = max(self.holds, command.position)
             case c.BinderMade():
                 self.binders.setdefault(command.shard, position)
-                self.binder_counts[command.shard] = max(command.count, self.binder_counts.get(command.shard, 0))
+                if command.count > self.binder_counts.get(command.shard, 0):
+                    self.binder_counts[command.shard] = command.count
             case c.BinderKey():
                 keys = self.signers_of(command.shard)
                 keys = keys[keys.index(command.found) :] if command.found in keys else keys
