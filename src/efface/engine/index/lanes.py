@@ -9,13 +9,14 @@ import numpy as np
 
 from efface.engine.index.arena import LINE, Arena
 from efface.engine.index.heap import Blocks
-from efface.engine.index.kernel import Array
+from efface.engine.index.kernel import Array, lib
 
 LANES, ALL_LANES = 16, 0xFFFF
 COLUMN_OF = np.arange(LANES) % 8 * 2 + np.arange(LANES) // 8  # each lane, where bytes lie side by side
 
 _WIDEST_FOR_FOUR_BITS = 192  # Wider vectors average the error of two bits away.
 _CODE_ERROR = {4: 0.111, 2: 0.365}  # relative, with that of the query's six bits
+_SHAPED_ERROR = 0.048  # the same, where the padding has taken most of it (journal/fewer-reads.md)
 _SIGNS_ERROR = 0.755  # the same, of the signs alone, by which two-bit codes are sifted
 
 
@@ -40,7 +41,8 @@ class Code(NamedTuple):
     @property
     def deviation(self) -> float:
         """Of the estimate of a cosine near 0."""
-        return _CODE_ERROR[self.bits] / math.sqrt(padded(self.dim) or 1)
+        is_shaped = self.dim <= lib.NARROW_DIM and not self.axis
+        return (_SHAPED_ERROR if is_shaped else _CODE_ERROR[self.bits]) / math.sqrt(padded(self.dim) or 1)
 
     @property
     def sifting_deviation(self) -> float:
