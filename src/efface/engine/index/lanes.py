@@ -9,13 +9,14 @@ import numpy as np
 
 from efface.engine.index.arena import LINE, Arena
 from efface.engine.index.heap import Blocks
-from efface.engine.index.kernel import Array, lib
+from efface.engine.index.kernel import Array
 
 LANES, ALL_LANES = 16, 0xFFFF
 COLUMN_OF = np.arange(LANES) % 8 * 2 + np.arange(LANES) // 8  # each lane, where bytes lie side by side
 
 _WIDEST_FOR_FOUR_BITS = 192  # Wider vectors average the error of two bits away.
 _CODE_ERROR = {4: 0.111, 2: 0.365}  # relative, with that of the query's six bits
+_NARROW_DIM = 8  # as in native/kernel.h
 _SHAPED_ERROR = 0.048  # the same, where the padding has taken most of it (journal/fewer-reads.md)
 _SIGNS_ERROR = 0.755  # the same, of the signs alone, by which two-bit codes are sifted
 
@@ -41,7 +42,7 @@ class Code(NamedTuple):
     @property
     def deviation(self) -> float:
         """Of the estimate of a cosine near 0."""
-        is_shaped = self.dim <= lib.NARROW_DIM and not self.axis
+        is_shaped = self.dim <= _NARROW_DIM and not self.axis
         return (_SHAPED_ERROR if is_shaped else _CODE_ERROR[self.bits]) / math.sqrt(padded(self.dim) or 1)
 
     @property
