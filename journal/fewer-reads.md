@@ -24,7 +24,7 @@ Each cell has the rows read, the rounds, and the recall lost. The narrow case ho
 | 2.4; 1.9 | 38; 1.2; 0.002 | 70; 1.4; 0.001 |
 
 We had hoped to halve the reads for the recall between 0.98 and the promised 0.95. It is not there to spend: a tenant of 30,000 wide rows has 0.966.
-So codes of two bits get 2.4 and 1.8, and those of four 2.04 and 1.44. Collapsed searches and those for under ten hits keep 2.4 twice.
+So codes of two bits get 2.4 and 1.8, and those of four 2.04 and 1.8. With 1.44 there, the finer codes below lost 0.013 among rows that all but tie. Collapsed searches and those for under ten hits keep 2.4 twice.
 
 | Whole searches, 600 queries: recall; rows | 2.4; 2.4 | 2.04; 1.44 | 1.8; 1.2 |
 | --- | --- | --- | --- |
@@ -43,10 +43,10 @@ the real dimensions. A code keeps its size and its scan. Its error falls from 0.
 | 8 dimensions: recall; rows read | Before | After |
 | --- | --- | --- |
 | 200,000 rows | 0.977; 21.9 | 0.982; 14.5 |
-| The neighbours of 100 queries among 3 million | 0.990; 31.2 | 1.000; 17.4 |
-| Among 100 million | 0.992; 67.4 | 0.995; 25.5 |
+| The neighbours of 100 queries among 3 million | 0.990; 31.2 | 1.000; 17.9 |
+| Among 100 million | 0.992; 67.4 | 0.996; 26.9 |
 
-The last two leave out what a scan of all the rows would miss. Our first try kept each code's factor, and had a recall of 0.88: the error along the vector had grown fivefold.
+"Before", and the first row, had 1.44 deviations in later rounds. The last two leave out what a scan of all the rows would miss. Our first try kept each code's factor, and had a recall of 0.88: the error along the vector had grown fivefold.
 A row costs 2.5 µs to encode, for 0.2, and a call 3 more. **This serves only vectors of up to 8 dimensions,** as in the large run. Real embeddings have no such padding, and gain nothing.
 
 ## The other changes
