@@ -11,3 +11,6 @@ room for a second cell.
 3. Is a cell at 384 dimensions valid with three times more data than memory, and what does a search cost there?
 
 Each cluster has one more machine for its load, its judge and its bucket.
+
+Machines of four cores could not carry the largest tenant (below). That left one more question: can six of eight cores, whose memory also
+holds their files?
