@@ -20,6 +20,7 @@ from tests.simulation.machine import EPOCH_MS
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import losing_writes, reach, simulated, within
 from tests.simulation.test_cascades import CARD, answer
+from tests.simulation.test_outside_stores import adopted, source
 from tests.simulation.test_versions import finish, install
 from tests.simulation.world import PREVIOUS
 
@@ -135,6 +136,17 @@ async def test_a_record_that_is_reopened_after_it_was_read_stays(shop):
         await shop.store(ticket("t", None))
         assert await running == (1, 0, 0, 0)
     assert await left(shop) == ["t"]
+
+
+@simulated()
+async def test_outside_rows_follow_their_record_and_one_that_is_only_registered_is_skipped(shop):
+    app = await adopted(shop)
+    await shop.store(ticket("due", ago(99), who="ann", revision=1))
+    for name in "due", "registered":
+        await app.publish(name, source(name))
+    assert await app.shown() == {"due", "registered"}
+    await put(shop, r.Rule("closed_at", 30, s.Filter(meta={"closed_at": {"$exists": True}})))
+    assert (await run(shop), await app.shown()) == ((1, 1, 0, 0), {"registered"})
 
 
 @simulated()
