@@ -39,3 +39,22 @@ The time is the highest that a majority of the voters' clocks have reached. The 
 retention. An artifact bears its primary's time, but never one before the last on which the voters agreed.
 
 A night's counts go to the log 256 tenants at a time, at about 25 bytes each.
+
+## What it costs
+
+`benchmarks/retention.py` through the Python client, with three nodes on four cores of a crowded machine, once each. A tenth of the
+records are due. One client searched the tenant meanwhile, with a p99 of 7 to 8 ms when nothing ran.
+
+| Work | Seconds | Searches' p99, ms |
+| --- | --- | --- |
+| A million records on one shard: a dry run | 17 | 5.9 |
+| A run that deletes 100,000 | 90 | 8.8 |
+| From its end until the last of 10,000 answers has gone | 1.3 | 5.8 |
+| A run with nothing due | 15 | 7.3 |
+| 10,000 tenants of ten records: all their `PUT`s, 64 at a time | 9 | 46 |
+| Their night, until a sample of their answers has gone | 47 | 12 |
+
+Judging costs about 16 µs a record, and a deletion with its cascade 0.75 ms over all replicas. A marker is stored three or four times: when it is
+deleted, swept, told and reported. `artifacts_after_days` was timed only with nothing due.
+
+In the random schedules, two planted mistakes were each caught by both seeds tried: no sweep, and no wait before a post.
