@@ -314,6 +314,28 @@ async def test_matches_are_whole_while_a_tenant_is_spread(shop):
     assert revision > 2
 
 
+@simulated(shards=2)
+async def test_a_range_that_moves_between_two_shards_answers_is_asked_for_again(shop):
+    people = [f"u{number:02}" for number in range(16)]
+    for who in people:
+        await alias(shop, who, f"{who}@example.org")
+    known = shop.world.etcd.state.tenants[shop.world.digests.tenant(shop.name)]
+    source, rounds = known.shards[0], []
+
+    def hold_up_the_source(_, __, call):
+        if type(call) is MatchSubjects and call.shard == source:
+            rounds.append(call.tenants)
+            return 4.0 if call.tenants is None else 0
+        return 0
+
+    shop.world.wires.taps.append(hold_up_the_source)
+    matching = shop.world.spawn(matches(shop, *(f"{who}@example.org" for who in people)))
+    await reach("the match to begin", lambda: rounds, 0.05)
+    await shop.spread(2)
+    assert await matching == [("tenant", who) for who in people]
+    assert rounds[-1] == [shop.world.digests.tenant(shop.name)]
+
+
 async def change_after_a_copy(shop, is_remote, take_copy):
     ada = await asker(shop, is_remote)
     await shop.store(record("hers", "text", who=ada))
