@@ -36,10 +36,23 @@ the purge and the verifiers are unchanged.
   lose their subjects to her erasure, which tells a replay to take the older version.
 - **A repeat notes that fact again.** The first try's primary may have committed the post and ended before it saved it.
 
-## What it does not do
+## A subject that is gained later
 
-A child cites the lineage that its parent had when it was read. So a subject that the parent gains later does not reach
-it. Rewriting every descendant at such a post would be unbounded work.
+A child cites the lineage that its parent had when it was read. So at first a subject that the parent gained later did not
+reach it, though a record's does, and its copy of her words outlived her certificate. A snapshot's row of the earlier
+version went only if the id was still a stub when the snapshots were purged.
+
+| Option | Why not |
+| --- | --- |
+| At her erasure, the artifact gives up all its lineages | A post with the same parents has the same ref, and would revive the children. Previews and counts would need the rule too. |
+| Log each descendant's key for the snapshots | It misses one that has since been posted with other parents, and the entry grows with the descendants. |
+| Log the gain after the post | A repeat cannot tell that the first try gained anybody. |
+| **Log the gain with a seqno, put her hidden record into each descendant's lineage, and then store the post** | |
+
+Everything from that seqno on lists her, so only older rows need a rule of their own: in the snapshots' purge and verifier,
+and in a shard that goes back. The seqno spares what is posted under the id after her erasure. The descendants are changed
+in steps, and a post that fails half-way leaves some of them hers, which errs on the side of erasing. A post anew after a
+deletion gains nobody. A later gain does reach the children from before that deletion, as a revived record's does.
 
 ## Costs
 

@@ -1,7 +1,7 @@
 """A RAG application in the random schedules: impersonal articles, and answers that name who asked.
 
 The history judges each word by its origins. This adds what only an artifact's subjects promise: it goes with each of
-them, whichever version a restore has brought back, and with nobody else.
+them, whichever version a restore has brought back, as do its children, and with nobody else.
 """
 
 import asyncio
@@ -22,9 +22,17 @@ TENANT = "answers"
 class Answer:
     name: str
     began: int
-    origins: set[str] = field(default_factory=set)  # of all its posts, and perhaps of its parents' posts
+    origins: set[str] = field(default_factory=set)  # of all its posts
+    named: set[str] = field(default_factory=set)  # by any of them
+    ancestors: list["Answer"] = field(default_factory=list)  # of its first post, the parent first
+    has_parent: bool = False  # until it is posted again
     subjects: set[str] = field(default_factory=set)  # of those that were acknowledged
     is_sure: bool = False  # every post was acknowledged, before any erasure or restore could come between
+
+    @property
+    def reached_by(self) -> set[str]:
+        """A subject that an ancestor gains reaches it too."""
+        return self.origins.union(*(each.named for each in self.ancestors))
 
 
 class Answers:
@@ -79,7 +87,7 @@ class Answers:
         answer = Answer(self._history.word("a", TENANT), self._history.tick())
         read = self._random.sample(self._answers[-4:], min(len(self._answers), self._random.randint(0, 1)))
         parents = [found for each in read if (found := await self._clients.get_artifact(each.name))]
-        answer.origins.update(*(each.origins for each in read if parents))  # a text lacks the subjects of earlier posts
+        answer.ancestors = [*read, *read[0].ancestors] if parents else []
         self._answers.append(answer)
         await self._send(answer, parents)
 
@@ -100,8 +108,10 @@ class Answers:
         post = s.Artifact(answer.name, "answer", parents, None, text, vector_of(text), subjects=people)
         answer.is_sure, began = False, history.tick()
         answer.origins |= origins
+        answer.named.update(people)
+        answer.has_parent = bool(artifacts)
         [result] = (await self._clients.read("write_artifacts", TENANT, s.WriteArtifacts([post]))).results
-        if result.status == "erased" and not history.perhaps_erased(answer.origins):
+        if result.status == "erased" and not history.perhaps_erased(answer.reached_by):
             raise Violation(f"bystander: {answer.name} is refused as erased")
         if result.status == "stored":
             if history.blocked(text.split()[0]) < began:
@@ -111,7 +121,7 @@ class Answers:
             answer.is_sure = self._is_untouched(answer)
 
     def _is_untouched(self, answer: Answer) -> bool:
-        return self._history.restored_at < answer.began and not self._history.perhaps_erased(answer.origins)
+        return self._history.restored_at < answer.began and not self._history.perhaps_erased(answer.reached_by)
 
     async def _erase(self) -> None:
         leaving = self._random.choice(self._people[-5:])
@@ -126,9 +136,10 @@ class Answers:
 
     async def _check(self, answer: Answer) -> None:
         history, subjects, was_sure = self._history, set(answer.subjects), answer.is_sure
-        is_erased = any(history.blocked(who) != NEVER for who in subjects)
+        inherited = answer.ancestors[0].subjects if answer.has_parent else set()
+        is_erased = any(history.blocked(who) != NEVER for who in subjects | inherited)
         found = await self._clients.get_artifact(answer.name)
         if was_sure and is_erased and found:
-            raise Violation(f"leak: {answer.name} has outlived one of {sorted(subjects)}")
+            raise Violation(f"leak: {answer.name} has outlived one of {sorted(subjects | inherited)}")
         if was_sure and self._is_untouched(answer) and not (found and subjects <= set(found.subjects)):
             raise Violation(f"lost write: {answer.name} is {found}, after it was posted for {sorted(subjects)}")

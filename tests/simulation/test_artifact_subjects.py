@@ -1,6 +1,7 @@
 """Artifacts that name their subjects, and the hidden records behind them."""
 
 import asyncio
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -10,6 +11,9 @@ from efface.api import limits
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.base.hidden_records import hidden_key
+from efface.shard.facts import upkeep
+from efface.shard.facts.items import replacement_by
+from efface.shard.writes import artifact_subjects
 from tests.simulation import inspection
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.bundling import Backup
@@ -18,6 +22,7 @@ from tests.simulation.plain import record, summary
 from tests.simulation.redactions import result_of
 from tests.simulation.scripted import losing_writes, reach, simulated, within
 from tests.simulation.test_following import as_parent, note, told
+from tests.simulation.test_outside_stores import adopted, confirm, is_held, listed, source, tasks_of
 from tests.simulation.words import make_word
 from tests.simulation.world import PREVIOUS
 
@@ -337,3 +342,60 @@ async def test_all_of_it_waits_for_the_upgrade_to_be_finished(shop, item):
         await shop.put(item)
     assert (refusal.value.status, refusal.value.code) == (409, "not_upgraded")
     assert await shop.ask("get_tenant") is None
+
+
+@anywhere
+@pytest.mark.parametrize("text", [None, "until an erasure"])
+@simulated(shards=2)
+async def test_she_is_found_by_one_that_awaits_its_build(shop, is_remote, text):
+    ada = await asker(shop, is_remote)
+    await shop.store(record("his", "kept"), record("third", "too"))
+    await shop.store(replace(summary("digest", ["his", "third"], text), subjects=[ada]))
+    if text:
+        await shop.certificate(await shop.erase("of third"))
+    assert (await shop.certificate(erasure := await shop.erase(ada)))["removed"]["jobs"] == 3
+    assert (await shop.ask("get_erasure", id=erasure)).found is True
+
+
+@pytest.mark.parametrize(("first", "found"), [("ben", None), ("of his", None), ("cy", False)])
+@pytest.mark.parametrize("shards", [1, 2])
+@simulated(shards=2)
+async def test_found_is_not_false_once_another_erasure_may_have_taken_her_answer(shop, shards, first, found):
+    await shop.ask("put_tenant", s.TenantSettings(shards))
+    await shop.store(record("his", "kept"))
+    await shop.store(answer("a", "text", "ada", "ben", parents=["his"]), answer("b", "text", "cy"))
+    await shop.certificate(await shop.erase(first))
+    await shop.certificate(erasure := await shop.erase("nobody" if found is False else "ada"))
+    assert (await shop.ask("get_erasure", id=erasure)).found is found
+
+
+@pytest.mark.parametrize("is_refilled", [False, True])
+@simulated()
+async def test_a_gap_in_the_bundle_is_filled_with_the_subjects_of_artifacts(shop, is_refilled):
+    await shop.store(record("his", "kept"))
+    await shop.store(note("a", CARD, "his"))
+    backup, save_again = Backup(shop.world), upkeep._save_again
+    with patch.object(artifact_subjects, "naming_by", lambda post, *_: replacement_by(post)):
+        await shop.store(answer("a", CARD, "ada", parents=["his"]))
+    if is_refilled:
+        with patch.object(upkeep, "_save_again", lambda primary, tenant, **_: save_again(primary, tenant)):
+            await shop.fail_over(0)
+            await asyncio.sleep(10)
+    await restore_folders(shop, backup)
+    await shop.erase("ada")
+    assert await shop.found(CARD) == ([] if is_refilled else ["a"])
+
+
+@anywhere
+@simulated(shards=2)
+async def test_beside_an_outside_store(shop, is_remote):
+    ada, app = await asker(shop, is_remote), await adopted(shop)
+    await shop.store(source("row", "ben"), s.Record("article", impersonal=True))
+    await shop.store(answer("hers", CARD, ada, parents=["article"]), answer("of his row", CARD, "cy", parents=["row"]))
+    for who, left in (ada, ["of his row"]), ("ben", []):
+        erasure = await shop.erase(who)
+        assert await shop.found(CARD) == left and await is_held(shop, erasure)
+        await confirm(app, *(task.token for task in await tasks_of(app)))
+        assert [name for name, *_ in await listed(shop, erasure)] == ["store"]
+        assert (await shop.ask("get_erasure", id=erasure)).found
+    assert await is_traceless(shop, CARD, ada)

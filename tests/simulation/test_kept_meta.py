@@ -1,10 +1,14 @@
 """A rebuilt summary keeps its place in filters by the keys in `keep_meta`, whose values come from the parents left."""
 
+from unittest.mock import patch
+
 import pytest
 from msgspec.structs import replace
 
 from efface.api import limits
 from efface.api import schemas as s
+from efface.base.errors import Unavailable
+from efface.shard.jobs import kept_meta
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.folders import remains_on_disks
 from tests.simulation.plain import record, summary
@@ -100,3 +104,43 @@ async def test_a_result_is_refused_if_the_parent_with_the_value_was_erased_meanw
     await shop.certificate(await shop.erase("ben"))
     assert await shop.complete(job) == ["erased"]
     assert not remains_on_disks(shop, CANARY)
+
+
+@simulated(shards=2)
+async def test_a_result_waits_while_a_parents_shard_cannot_say_and_loses_no_key(shop):
+    his = await open_shop(shop, is_remote=True)
+    await shop.store(record("hers", "secret", meta=TICKET), record(his, "kept", meta=TICKET))
+    await shop.store(keeping("digest", ["hers", his], TICKET))
+    await shop.certificate(await shop.erase("of hers"))
+    [job] = await reach("a build", shop.lease)
+    with patch.object(kept_meta, "ask_primary", side_effect=Unavailable("away")):
+        assert await shop.complete(job) == ["unavailable"]
+        assert await shop.text("digest") is None
+    await shop.fail_over(shop.world.etcd.state.shards.index(shop.shards[1]))
+    await shop.complete(job)
+    assert await meta_of(shop, "digest") == TICKET
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+@pytest.mark.parametrize("is_leased", [False, True])
+@pytest.mark.parametrize("change", ["redacted", "deleted", "merged"])
+@simulated(shards=2)
+async def test_no_value_outlasts_the_only_parent_that_gave_it(shop, change, is_leased, is_remote):
+    his = await open_shop(shop, is_remote)
+    await shop.store(record("hers", "secret"), record(his, "kept", who="ben", meta={"topic": CANARY}, revision=1))
+    await shop.store(record("third", "too", meta={"topic": CANARY}))
+    await shop.store(keeping("digest", ["hers", his, "third"], {"topic": "posted"}))
+    await shop.store(keeping("week", [], {"topic": "posted"}, await as_parent(shop, "digest")))
+    await shop.certificate(await shop.erase("of hers"))
+    jobs = await reach("a build", shop.lease) if is_leased else await shop.serve() and []
+    await shop.store(record("third", "too", meta={"topic": "other"}))
+    if change == "redacted":
+        erasure = (await result_of(shop, record(his, "kept", who="ben", revision=2, redact=True))).erasure
+    else:
+        await shop.store(s.Record(his, deleted=True) if change == "deleted" else record(his, "kept", who="cy"))
+    if jobs:
+        await shop.complete(*jobs)
+    await shop.ask("condense")
+    await shop.serve()
+    await shop.certificate(erasure if change == "redacted" else await shop.erase("cy" if change == "merged" else "ben"))
+    assert [(await meta_of(shop, name) or {}).get("topic") for name in ("digest", "week")].count(CANARY) == 0

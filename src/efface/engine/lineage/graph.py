@@ -93,6 +93,10 @@ class LineageGraph:
         """The artifacts that descend from any of these records, dead ones too."""
         return self._artifacts(with_descendants(self._citations, self._ancestry.reached(numbers)))
 
+    def made_from(self, artifact: bytes) -> set[bytes]:
+        """The artifacts that descend from any version of this one, dead ones too, and itself."""
+        return self._artifacts(with_descendants(self._citations, set(self._refs_of(artifact))))
+
     def is_used(self, number: int) -> bool:
         """Whether any artifact descends from the record. It walks no further than to the first."""
         return any(map(self._artifacts, generations(self._citations, self._ancestry.reached([number]))))

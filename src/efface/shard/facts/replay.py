@@ -26,6 +26,7 @@ from efface.shard.replication.primary import Primary
 from efface.shard.writes.artifact_subjects import regained
 from efface.shard.writes.citing import next_sources
 from efface.shard.writes.drafts import record_in, whole_draft
+from efface.shard.writes.gained_subjects import forgotten_gains, regain
 from efface.shard.writes.updates import Reviser, body_of, over, with_detail
 
 KEYS_A_STEP = 64
@@ -43,12 +44,15 @@ async def replay(primary: Primary) -> None:
     again = {tenant: [fact for facts in its.values() for fact in facts] for tenant, its in lacking.items()}
     await primary.follower.bundled(max((state.tenants[tenant].erased_at for tenant in again), default=0))
     await sheets.add(sheets.screened(again), lambda old: old.with_commit(Commit(reloaded_at=sheets.reloaded_at)))
+    gains = await forgotten_gains(primary)
     for tenant, its in lacking.items():
         async for some in paced(sorted(its.values(), key=_turn), KEYS_A_STEP):
             for facts in some if not state.tenants[tenant].gone else ():
                 slice_ = primary.slice(tenant)
                 numbered = enumerate(_items(primary, slice_, facts), primary.last_seqno(slice_) + 1)
                 primary.adopt(tenant, [_numbered(slice_, item, seqno, facts[-1]) for seqno, item in numbered])
+    for tenant, unreached in gains.items():
+        await regain(primary, tenant, unreached)
     for tenant in [slice_.tenant for slice_ in primary.replica.slices() if slice_.catalog.recipes]:
         await _remove_orphans(primary, tenant)
 

@@ -51,6 +51,14 @@ def with_earlier(slice_: Slice, draft: ArtifactDraft) -> ArtifactDraft:
     return replace(draft, subjects=earlier | draft.subjects)
 
 
+def gained_by(slice_: Slice, draft: ArtifactDraft) -> hidden.People:
+    """Those whom the draft adds to a stored artifact."""
+    if not (draft.subjects and draft.key in slice_.catalog.heads and slice_.catalog.has_future(draft.key)):
+        return {}
+    earlier = artifact_detail(body_of(slice_.stored(draft.key)).detail).subjects
+    return {person: name for person, name in draft.subjects.items() if person not in earlier}
+
+
 def hidden_numbers(catalog: Catalog, people: hidden.People) -> Numbers:
     numbers = catalog.living(map(hidden_key, people))[1]
     return numbers.compress(numbers)
@@ -72,9 +80,18 @@ def regained(primary: Primary, slice_: Slice, naming: Fact) -> list[Item]:
     old, people = slice_.stored(naming.key), dict.fromkeys(unpack(naming.subjects or b""), "")
     if not people or slice_.context.door.erased_people(list(people)):
         return [last_stub(slice_, Item(old.head, None))]
-    detail = artifact_detail(body_of(old).detail)
+    detail, (records, numbers) = artifact_detail(body_of(old).detail), remade_records(primary, slice_, people)
+    named = with_detail(old, subjects=people | detail.subjects, namesakes=united(detail.namesakes, b"".join(people)))
+    return [*records, descending_from(primary, slice_, named, numbers)]
+
+
+def remade_records(primary: Primary, slice_: Slice, people: hidden.People) -> tuple[list[Item], list[int]]:
+    """The hidden records that a loss has taken, and the numbers of all."""
     records = hidden.made(primary, slice_, dict.fromkeys(hidden.lacking(slice_, people), ""), {})
-    numbers = [*hidden_numbers(slice_.catalog, people).tolist(), *(record.head.number for record in records)]
-    namesakes = united(detail.namesakes, b"".join(people))
-    named = with_detail(old, subjects=people | detail.subjects, namesakes=namesakes, records=declared_records(old))
-    return [*records, Item(replace(old.head, sources=with_records(primary, slice_, old.head, numbers)), named.body)]
+    return records, [*hidden_numbers(slice_.catalog, people).tolist(), *(record.head.number for record in records)]
+
+
+def descending_from(primary: Primary, slice_: Slice, artifact: Item, numbers: list[int]) -> Item:
+    """With these hidden records in its lineage."""
+    body = with_detail(artifact, records=declared_records(artifact)).body
+    return Item(replace(artifact.head, sources=with_records(primary, slice_, artifact.head, numbers)), body)

@@ -18,7 +18,7 @@ from efface.base.job_states import Job, State, with_job, without_job
 from efface.base.tasks import paced_by
 from efface.bundle.facts import Fact
 from efface.cluster.control.upgrade import erased_before_upgrade
-from efface.engine.cost import STEP_US, words_us
+from efface.engine.cost import HEAVY_US, STEP_US, words_us
 from efface.engine.lineage.encoding import Numbers, decode, encode
 from efface.engine.lineage.sources import declared_records
 from efface.engine.slice import Slice
@@ -28,7 +28,7 @@ from efface.shard.jobs import cascading, changes, deleting, states, tallies
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.homes import own_version
 from efface.shard.spread.remote_parents import RemoteParents
-from efface.shard.writes import artifact_subjects, hidden, posted_versions
+from efface.shard.writes import artifact_subjects, gained_subjects, hidden, posted_versions
 from efface.shard.writes.budget import WriteBudget
 from efface.shard.writes.cited_revisions import CitedRevisions
 from efface.shard.writes.citing import next_sources
@@ -39,6 +39,8 @@ from efface.shard.writes.updates import body_of, with_detail, writes_of
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
 DRAFT_PARENTS = 300  # storing an artifact costs about as much as this many parent records
 SUBJECT_US = 100  # to store a hidden record
+GAIN_US = HEAVY_US // 32  # it waits for the log
+GAIN_ROUNDS = 4  # for one draft, whose descendants may keep changing
 CITATION_US = 10  # to check, cite, screen and enter one parent artifact
 
 
@@ -76,7 +78,9 @@ async def _publish_all(
     outcomes: list[calls.Outcome] = []
     unpaused, fenced, unanswered = 0, set(call.earlier.fenced), set(call.earlier.unanswered)
     budget = WriteBudget(primary, call.tenant)
-    for at, sent in enumerate(call.drafts):
+    gains = list[int]()  # the seqnos that have been logged for the next draft
+    while (at := len(outcomes)) < len(call.drafts):
+        sent = call.drafts[at]
         if not (tenant.gone or sent.deleted):
             await cascading.before_post(primary, call.tenant)
         if tenant.gone:
@@ -103,8 +107,19 @@ async def _publish_all(
             fence.passed([deleting.delete(primary, slice_, draft.key)])
             await deleting.delete_parentless(primary, call.tenant, below)
             outcomes.append(("stored", None))
+        elif refusal := _refusal(slice_, draft, remote) or _keep_hidden(primary, slice_, draft, kept):
+            outcomes.append((refusal, None))
+        elif (gained := artifact_subjects.gained_by(slice_, draft)) and not (
+            gains and gained_subjects.is_passed_down(slice_, draft.key, gained, gains[-1])
+        ):
+            budget.spend(GAIN_US)
+            if len(gains) < GAIN_ROUNDS:
+                gains.append(await gained_subjects.pass_down(primary, slice_, draft.key, gained))
+                continue
+            outcomes.append(("unavailable", None))
         else:
-            outcomes.append(_publish(primary, slice_, draft, remote, cited, fence, kept, call.request))
+            outcomes.append(_publish(primary, slice_, draft, cited, fence, call.request))
+        gains.clear()
         if outcomes[-1][0] == "unavailable":
             unanswered.add(draft.key)
         parsing = (words_us(draft.content.text) if draft.content else 0) + len(draft.subjects) * SUBJECT_US
@@ -176,22 +191,19 @@ def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -
     return next((status for status in ranking if status in found), "too_many_subjects" if is_crowded else None)
 
 
-def _publish(
-    primary: Primary,
-    slice_: Slice,
-    draft: calls.ArtifactDraft,
-    remote: RemoteParents,
-    cited: CitedRevisions,
-    fence: Fence,
-    kept: hidden.Versions,
-    request: str,
-) -> calls.Outcome:
-    if refusal := _refusal(slice_, draft, remote):
-        return refusal, None
+def _keep_hidden(
+    primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, kept: hidden.Versions
+) -> WriteStatus | None:
     if lacking := hidden.lacking(slice_, draft.subjects):
         if not hidden.can_store(slice_, lacking, kept):
-            return "unavailable", None
+            return "unavailable"
         hidden.store(primary, slice_, {person: draft.subjects[person] for person in lacking}, kept)
+    return None
+
+
+def _publish(
+    primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, cited: CitedRevisions, fence: Fence, request: str
+) -> calls.Outcome:
     item, facts = derive(primary, slice_, draft), list[Fact]()
     # Each fact takes a seqno of its own, so that the post outranks whatever a loss makes of that fact.
     # A repeat needs this one too, since the primary of its first try may have ended before it saved that.

@@ -25,6 +25,7 @@ from efface.engine.lineage.encoding import decode_many
 from efface.engine.lineage.sources import Ref
 from efface.snapshots import slices
 from efface.snapshots.bundle import KeyFile, View
+from efface.snapshots.erase.gained import rows_before_gains
 from efface.snapshots.erase.reach import Erased, rows_with_old_meta
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Index, NumberSet
@@ -64,8 +65,9 @@ async def purge(
         else:
             files[file.name] = await _purge_file(site, file, index, await search.rows_of(site, file, index))
     await search.follow(site, artifacts)
+    gained = await rows_before_gains(site, artifacts, erased.gains)
     for file, index in artifacts:
-        rows = await search.rows_of(site, file, index)
+        rows = await search.rows_of(site, file, index) + gained.get(file.name, [])
         rows += await rows_with_old_meta(site, file, index) if erased.old_meta else ()
         files[file.name] = await _purge_file(site, file, index, list(dict.fromkeys(rows)))
     views = [_only(view, files) for view in before.views]

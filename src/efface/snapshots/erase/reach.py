@@ -7,13 +7,14 @@ and the verifier each ask for themselves.
 
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Refused, Unavailable
+from efface.base.gains import gain_key, seqno_in
 from efface.base.items import Head, Kind, has_words
 from efface.base.tasks import paced
 from efface.bundle.copies import Damaged
@@ -44,6 +45,7 @@ class Erased:
     records: Mapping[bytes, Sequence[bytes]]  # the keys that they have reached, with the tombstones known to have
     gone_artifacts: bytes  # the keys of the tenant's dead artifacts that will not be rebuilt
     old_meta: bool = False  # whether the `meta` that release 0.2.0 has kept through a rebuild counts as erased
+    gains: Mapping[bytes, int] = field(default_factory=dict)  # by an artifact's gain key, the last seqno (gained.py)
 
     @property
     def size(self) -> int:
@@ -102,7 +104,16 @@ class Reach:
         async for records in paced(unpack(targets.reached), RECORDS_A_STEP):
             causes |= {record: [] for record in records if record not in causes}
         old_meta = bool(erased_before_upgrade(self._state, tenant))
-        return Erased(frozenset(unpack(targets.tombstones)), causes, targets.gone_artifacts, old_meta)
+        gains = await self._gains(targets.tombstones) if own == known.shards[0] else {}
+        return Erased(frozenset(unpack(targets.tombstones)), causes, targets.gone_artifacts, old_meta, gains)
+
+    async def _gains(self, tombstones: bytes) -> dict[bytes, int]:
+        """The keys of records that have gained them are among these, and match no artifact."""
+        gains = dict[bytes, int]()
+        async for subjects in paced(unpack(tombstones), SUBJECTS_A_STEP):
+            for key, _, _ in self.logged.records(subjects, self._state.position):
+                gains[gain_key(key)] = max(seqno_in(key), gains.get(gain_key(key), 0))
+        return gains
 
     def _lost_shards(self, shards: Sequence[int]) -> set[int]:
         """Those that are no longer waited for, since other tenants would wait too. The log answers for them."""

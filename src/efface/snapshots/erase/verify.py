@@ -20,6 +20,7 @@ from efface.snapshots.bundle import (
     read_key_file,
     read_manifest,
 )
+from efface.snapshots.erase.gained import rows_before_gains
 from efface.snapshots.erase.reach import Erased, rows_with_old_meta
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Index, NumberSet
@@ -87,6 +88,8 @@ async def _in_slice(site: Site, folder: str, ref: KeyFileRef | None, erased: Era
         return found + len(keys.files)
     artifacts = {file.name: await content.read_index(site.content, file) for file in keys.files if file.artifacts}
     audit = _Audit(erased, list(artifacts.values()))
+    indexed = [(file, artifacts[file.name]) for file in keys.files if file.artifacts]
+    found += sum(map(len, (await rows_before_gains(site, indexed, erased.gains)).values()))
     for file in keys.records_first:
         index = artifacts.get(file.name) or await content.read_index(site.content, file)
         if file.artifacts and not audit.is_traced:
