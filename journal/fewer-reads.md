@@ -24,7 +24,7 @@ Each cell has the rows read, the rounds, and the recall lost. The narrow case ho
 | 2.4; 1.9 | 38; 1.2; 0.002 | 70; 1.4; 0.001 |
 
 We had hoped to halve the reads for the recall between 0.98 and the promised 0.95. It is not there to spend: a tenant of 30,000 wide rows has 0.966.
-So codes of two bits get 2.4 and 1.8, and those of four 2.04 and 1.8. With 1.44 there, the finer codes below lost 0.013 among rows that all but tie. Collapsed searches and those for under ten hits keep 2.4 twice.
+So codes of two bits get 2.4 and 1.8, and those of four 2.04 and 1.44. Collapsed searches and those for under ten hits keep 2.4 twice.
 
 | Whole searches, 600 queries: recall; rows | 2.4; 2.4 | 2.04; 1.44 | 1.8; 1.2 |
 | --- | --- | --- | --- |
@@ -32,22 +32,23 @@ So codes of two bits get 2.4 and 1.8, and those of four 2.04 and 1.8. With 1.44 
 | 64, 150,000 | 0.972; 25.9 | 0.970; 21.1 | 0.967; 19.4 |
 | 128, 40,000 | 0.967; 19.2 | 0.963; 16.8 | 0.961; 15.9 |
 
-## Finer codes for narrow vectors
+## Finer codes for narrow vectors: built, and not taken
 
 A tenant of 200 million chunks of 8 dimensions, on separate machines, made 135 reads a search and served 1,320 searches a second of 3,000. Its rows lie closer
 together than the codes can tell: the rows within a margin grow with the seventh power of its angle. No rule for reading cures that, as the first table shows.
 
-But such a vector is padded to 32 dimensions, and no query has any length in the other 24. So the encoder now steps pairs of levels while that lowers the error in
+But such a vector is padded to 32 dimensions, and no query has any length in the other 24. So `experiments/shaped_narrow_codes.patch` has the encoder step pairs of levels while that lowers the error in
 the real dimensions. A code keeps its size and its scan. Its error falls from 0.115 to 0.047, and the rest is mostly the query's six bits and the factor's eight.
 
-| 8 dimensions: recall; rows read | Before | After |
+| 8 dimensions: recall; rows read | Today | With the patch |
 | --- | --- | --- |
 | 200,000 rows | 0.977; 21.9 | 0.982; 14.5 |
 | The neighbours of 100 queries among 3 million | 0.990; 31.2 | 1.000; 17.9 |
 | Among 100 million | 0.992; 67.4 | 0.996; 26.9 |
 
-"Before", and the first row, had 1.44 deviations in later rounds. The last two leave out what a scan of all the rows would miss. Our first try kept each code's factor, and had a recall of 0.88: the error along the vector had grown fivefold.
-A row costs 2.5 µs to encode, for 0.2, and a call 3 more. **This serves only vectors of up to 8 dimensions,** as in the large run. Real embeddings have no such padding, and gain nothing.
+The patch also needs 1.8 deviations in later rounds, which its first row lacked: with 1.44 it lost 0.013 among rows that all but tie.
+The last two leave out what a scan of all the rows would miss. Our first try kept each code's factor, and had a recall of 0.88: the error along the vector had grown fivefold.
+A row costs 2.5 µs to encode, for 0.2, and a call 3 more. **It serves only vectors of up to 8 dimensions,** which are the large run's stand-ins and no user's. So it is not in the product.
 
 ## The other changes
 
@@ -61,7 +62,7 @@ A row costs 2.5 µs to encode, for 0.2, and a call 3 more. **This serves only ve
 | A search's slices are one group of reads, each as long as the tenant's blocks | About a tenth of a search of six slices; timed in turn, so within the noise |
 | [Replicas are asked in turn](bugs/six_shards_one_replica.md), and one tenant's forwarded searches are not given up after 10 ms | The busiest node of six makes 1,231 searches, for 1,758 |
 
-All together, before the finer codes and the last changes to the rule and to the filling. CPU a search, µs:
+All together, before the last changes to the rule and to the filling. CPU a search, µs:
 
 | | Before | After |
 | --- | --- | --- |
@@ -85,5 +86,5 @@ All together, before the finer codes and the last changes to the rule and to the
 With its rows in memory the wide node takes 250 µs. A cached row adds about 9: a third in the kernel, and the rest in slicing, opening and decoding it in Python.
 No function has over a tenth of the profile. The second round, which we took for the main cost, was a small one.
 
-Wide rows cannot get much fewer while their codes stay as they are. Ten are the hits, and the rest are those that the codes cannot tell from them.
+The rows cannot get much fewer while the codes stay as they are. Ten are the hits, and the rest are those that the codes cannot tell from them.
 Only more bits a row in memory would cut those, or files in the order of the lists, so that neighbours share a read.

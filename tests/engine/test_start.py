@@ -253,7 +253,7 @@ def test_whoever_changes_what_a_frame_holds_must_raise_the_number_of_its_rules()
         [frame] = rig.slice.index.frames_of([Item(wide(1).head, Body("cy@example.org", "chunk", chunks, detail))])
         frames.append(replace(frame, parser=0))
     rig.close()
-    assert (framing._RULES, hashlib.sha256(msgspec.msgpack.encode(frames)).hexdigest()[:16]) == (7, "604f8ead7549978d")
+    assert (framing._RULES, hashlib.sha256(msgspec.msgpack.encode(frames)).hexdigest()[:16]) == (6, "604f8ead7549978d")
 
 
 async def test_an_erasure_at_any_turn_of_a_start_hides_all_that_it_covers(rig, monkeypatch):

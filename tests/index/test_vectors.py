@@ -148,19 +148,6 @@ async def test_rows_past_the_budget_come_from_disk(make_node, rng):
     assert node.heap.used_bytes < 12_000 * 250
 
 
-@pytest.mark.parametrize("dim", [3, 5, 8])
-async def test_few_rows_are_read_among_very_many_narrow_ones(make_node, rng, dim):
-    """Near the queries they lie as densely as a hundred million would in eight dimensions."""
-    node, queries = make_node(memory_mb=1), unit(rng.standard_normal((40, dim)))
-    directions = unit(rng.standard_normal((40, 500, dim)))
-    directions = unit(directions - (directions @ queries[:, :, None]) * queries[:, None])
-    angles = 0.125 * (50 * rng.random((40, 500, 1))) ** (1 / 7)
-    vectors = unit(queries[:, None] + angles * directions).reshape(-1, dim)
-    await node.load(numbered(vectors))
-    assert node.recall(vectors, queries) >= 0.97
-    assert dim < 8 or 10 < node.shelves.reads / 40 < 35
-
-
 def test_vectors_of_another_size(node):
     node.add([record("r1", ("text", [1, 0]))])
     assert node.search([1, 0, 0]) == []

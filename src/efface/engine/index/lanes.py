@@ -16,8 +16,6 @@ COLUMN_OF = np.arange(LANES) % 8 * 2 + np.arange(LANES) // 8  # each lane, where
 
 _WIDEST_FOR_FOUR_BITS = 192  # Wider vectors average the error of two bits away.
 _CODE_ERROR = {4: 0.111, 2: 0.365}  # relative, with that of the query's six bits
-_NARROW_DIM = 8  # as in native/kernel.h
-_SHAPED_ERROR = 0.048  # the same, where the padding has taken most of it (journal/fewer-reads.md)
 _SIGNS_ERROR = 0.755  # the same, of the signs alone, by which two-bit codes are sifted
 
 
@@ -42,8 +40,7 @@ class Code(NamedTuple):
     @property
     def deviation(self) -> float:
         """Of the estimate of a cosine near 0."""
-        is_shaped = self.dim <= _NARROW_DIM and not self.axis
-        return (_SHAPED_ERROR if is_shaped else _CODE_ERROR[self.bits]) / math.sqrt(padded(self.dim) or 1)
+        return _CODE_ERROR[self.bits] / math.sqrt(padded(self.dim) or 1)
 
     @property
     def sifting_deviation(self) -> float:

@@ -29,7 +29,7 @@ _ROUND_READS = 400  # about two milliseconds
 _BRIEF_READS = 600
 # The shares of the codes' error within which rows are read: in the first round below the last winner's estimate, which
 # is mostly too high, and later below its true score. By the codes' bits: a scan of two has less recall to spare.
-_SHARES, _MANY_HITS = {2: (1, 0.75), 4: (0.85, 0.75)}, 10  # journal/fewer-reads.md
+_SHARES, _MANY_HITS = {2: (1, 0.75), 4: (0.85, 0.6)}, 10  # journal/fewer-reads.md
 _NONE = set[int]()
 _NO_RANK = -(1 << 63)
 _FOUNDS = ffi.typeof("Found[]")

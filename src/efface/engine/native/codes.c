@@ -156,11 +156,6 @@ void rotate(const char *vector, uint32_t dim, const float *signs, float *turned)
 }
 
 /* The factor makes the code's product with its own vector 1, which takes the bias out of every estimate. */
-INLINE uint32_t factor_for(float steps, float product, uint32_t width, uint32_t bits) {
-    float factor = product > 0 ? (steps / product - least_factor(width, bits)) / factor_step(width, bits) + 0.5f : 0;
-    return MIN(255, MAX(1, factor));
-}
-
 void encode(const float *turned, uint32_t dim, uint32_t bits, uint32_t *code) {
     uint32_t width = padded(dim), fours[MAX_DIM / 4];
     int32_t top = (1 << bits) - 1;
@@ -175,46 +170,8 @@ void encode(const float *turned, uint32_t dim, uint32_t bits, uint32_t *code) {
     else
         FOR(i, width / 16)
             code[1 + i] = fours[4 * i] | fours[4 * i + 1] << 2 | fours[4 * i + 2] << 4 | fours[4 * i + 3] << 6;
-    *code = factor_for(steps, product, width, bits);
-}
-
-/* No query has any length in a narrow vector's padding, so a code's error does no harm there. This steps two levels at
-   a time, for as long as that leaves less error in the real dimensions. Step 2 * i raises level i, and the next lowers it. */
-void shape_codes(const char *vectors, uint32_t count, uint32_t dim, const float *signs, uint32_t *codes) {
-    enum { WIDTH = 32, STEPS = 2 * WIDTH, UNIT = 4096, BARRED = 1 << 29, MOST_TURNS = 16 };
-    float turned[WIDTH] __attribute__((aligned(LINE))), moves[NARROW_DIM][STEPS] = {{0}}, pairs[STEPS][STEPS] = {{0}};
-    int32_t costs[STEPS], both[STEPS][STEPS]; /* changes of the squared error * UNIT, above 12 bits that name the steps */
-    FOR(d, dim) {
-        float axis[NARROW_DIM] = {0};
-        axis[d] = 1, rotate((char *)axis, dim, signs, turned);
-        FOR(a, STEPS) moves[d][a] = a % 2 ? -turned[a / 2] : turned[a / 2];
-        FOR(a, STEPS) FOR(b, STEPS) pairs[a][b] += moves[d][a] * moves[d][b];
-    }
-    FOR(a, STEPS) FOR(b, STEPS) both[a][b] = (int32_t)(2 * UNIT * pairs[a][b]) * UNIT + a * STEPS + b;
-#define SHIFT(a) ((a) / 2 % 4 * 8 + (a) / 8 % 2 * 4)
-    for (uint32_t *code = codes; code < codes + count * block_lines(dim, 4); code += block_lines(dim, 4), vectors += 4 * dim) {
-        float error[NARROW_DIM] = {0}, levels[STEPS], steps = sqrtf(WIDTH) / level_step(4), product = 0;
-        rotate(vectors, dim, signs, turned);
-        FOR(a, STEPS) levels[a] = (code[1 + a / 16] >> SHIFT(a) & 15) - 7.5f;
-        FOR(d, dim) FOR(i, WIDTH) error[d] += moves[d][2 * i] * (levels[2 * i] - turned[i] * steps / usual_factor(4));
-        FOR(turn, MOST_TURNS) {
-            float gains[STEPS] = {0};
-            FOR(d, dim) FOR(a, STEPS) gains[a] += moves[d][a] * (2 * error[d] + moves[d][a]);
-            FOR(a, STEPS) costs[a] = levels[a] == (a % 2 ? -7.5f : 7.5f) || !(fabsf(gains[a]) < 16) ? BARRED : (int32_t)(UNIT * gains[a]) * UNIT;
-            int32_t best = -2 * UNIT;
-            FOR(a, STEPS) both[a][a] = a * STEPS + a - costs[a]; /* so a step with itself is that step alone */
-            FOR(a, STEPS) FOR(b, STEPS) best = MIN(best, costs[a] + costs[b] + both[a][b]);
-            if (best == -2 * UNIT) break;
-            for (uint32_t a = (uint32_t)best / STEPS % STEPS, last = (uint32_t)best % STEPS;; a = last) {
-                int step = a % 2 ? -1 : 1;
-                code[1 + a / 16] += (uint32_t)step << SHIFT(a), levels[a] += step, levels[a ^ 1] += step;
-                FOR(d, dim) error[d] += moves[d][a];
-                if (a == last) break;
-            }
-        }
-        FOR(i, WIDTH) product += levels[2 * i] * turned[i];
-        *code = factor_for(steps, product, WIDTH, 4);
-    }
+    float factor = product > 0 ? (steps / product - least_factor(width, bits)) / factor_step(width, bits) + 0.5f : 0;
+    *code = MIN(255, MAX(1, factor));
 }
 
 void encode_fine(const float *turned, uint32_t dim, char *fine) {

@@ -15,7 +15,6 @@ void encode_rows(const char *vectors, uint32_t count, uint32_t dim, uint32_t bit
         rotate(vectors + 4 * (size_t)dim * i, dim, signs, turned);
         encode(turned, dim, bits, codes + i * block_lines(dim, bits));
     }
-    if (count && dim && dim <= NARROW_DIM && bits == 4) shape_codes(vectors, count, dim, signs, codes);
 }
 
 /* The rows are on disk. Their codes go to `blocks`, from `lane` on, unless there are no blocks. */
