@@ -49,6 +49,7 @@ the real dimensions. A code keeps its size and its scan. Its error falls from 0.
 The patch also needs 1.8 deviations in later rounds, which its first row lacked: with 1.44 it lost 0.013 among rows that all but tie.
 The last two leave out what a scan of all the rows would miss. Our first try kept each code's factor, and had a recall of 0.88: the error along the vector had grown fivefold.
 A row costs 2.5 µs to encode, for 0.2, and a call 3 more. **It serves only vectors of up to 8 dimensions,** which are the large run's stand-ins and no user's. So it is not in the product.
+Wider stand-ins ease the same crowding with today's codes: 41 rows at 12 dimensions and 40 at 16, among 100 million.
 
 ## The other changes
 
@@ -58,6 +59,7 @@ A row costs 2.5 µs to encode, for 0.2, and a call 3 more. **It serves only vect
 | Spans within 4 KB of each other, such as a record's wide chunks, are one read | With the new rule, 92 to 73 KB from the disk a search |
 | A direct read first asks `cachestat` (Linux 6.5), and takes what the cache has | 73 to 60 KB, with a third cached |
 | One turn in 4 fills the cache, not one in 16 | Not measured. At 500 searches a second, 4 GB took 24 minutes to fill by arithmetic, and takes 6 |
+| The verification asks for a slot table before it reads it, so Linux reads nothing ahead | A cold scan reads 6.5 MB for 25.9 (8 dimensions) and 1.3 for 8.5 (384), three times each. Its effect on searches' tails was not measured |
 | A node that asks another sends the ranks of what it has found | The other reads 19 rows for 32, and sends half the hits |
 | A search's slices are one group of reads, each as long as the tenant's blocks | About a tenth of a search of six slices; timed in turn, so within the noise |
 | [Replicas are asked in turn](bugs/six_shards_one_replica.md), and one tenant's forwarded searches are not given up after 10 ms | The busiest node of six makes 1,231 searches, for 1,758 |

@@ -6,7 +6,7 @@ import os
 import platform
 import re
 import struct
-from collections import Counter
+from collections import Counter, deque
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -15,10 +15,13 @@ import pytest
 from efface.base.disk import RealDisk
 from efface.engine.storage import spans
 from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.inspect import Inspection
 from efface.engine.storage.reader import ChunkReader, Reads
 from efface.engine.storage.segment_store import SegmentStore
 from efface.engine.storage.spans import FileSpans, Spans
+from efface.engine.storage.steps import take_some
 from tests.fakes.disk import MemoryDisk
+from tests.index.harness import record
 from tests.storage.test_segment_store import FOLDER, shapes
 
 CIPHER, DATA = Cipher(bytes(32)), bytes(range(251)) * 4000
@@ -136,6 +139,18 @@ def test_a_direct_read_takes_what_the_page_cache_has(files):
     before = counted("read_bytes")
     assert files.read_directly(Spans(["file"], [4000], [200], [0])) == [DATA[4000:4200]]
     assert counted("read_bytes") == before
+
+
+async def test_a_verification_brings_no_content_into_the_page_cache(tmp_path):
+    store = SegmentStore(RealDisk(tmp_path), FOLDER, CIPHER)
+    list(store.load())
+    store.put([record(f"r{n}", ("-" * 1500, None)) for n in range(3000)])
+    for path in tmp_path.rglob("*.seg"):
+        drop_from_cache(path, 0)
+    inspection, before = Inspection(RealDisk(tmp_path), FOLDER, CIPHER, b"", audit=False), counted("read_bytes")
+    take_some(deque([inspection]), 1 << 40)
+    assert inspection.findings.clean
+    assert counted("read_bytes") - before < 1.5 * inspection.findings.bytes_read
 
 
 def test_no_more_files_stay_open_than_the_limit_leaves_room_for(tmp_path, monkeypatch):
