@@ -24,6 +24,7 @@ alone takes about 0.2 µs a chunk for those, most of it to clear pages.
 | The same in 300 Zipf tenants, with summaries | 3.14, 3.05, 3.16 | 1.94, 1.53, 1.51 | 7.4, 6.7, 7.4 | 2.3, 2.4, 2.5 |
 | 500,000 of 384 dimensions and 16 words | 3.12, 3.74, 2.54 | 2.18, 2.54, 2.39 | 24, 27, 25 | 11.2, 10.9, 11.5 |
 
+These runs had our own GHASH, which was [then taken out](#many-boxes-in-one-call).
 A copy has both sides and no network. Afterwards the old receiver read its content again, and the new one calibrates its
 lists in the background. That is 0.9 against 0.4 µs in the first row, 0.8 against 1.1 in the second, and about 3.6 for both
 in the third. The mean score of a search's hits was the same to three digits.
@@ -59,10 +60,23 @@ The verifier still opens each frame with the library and decodes it with msgspec
 
 ## Many boxes in one call
 
-The library needs 0.4 µs to open 170 bytes, and twice that with the slices around it. `native/gcm.c` lays out the counter
-blocks of many boxes, the library encrypts them in one call, and C does the XOR and GHASH. The bytes are plain AES-GCM, which
-`tests/fuzz/test_boxes.py` compares with the library's. C gets the key of the hash, but never the AES key. Without a multiplication that has
-no carries, as on ARM for now, each box gets its own call as before.
+The library needs 0.4 µs to open 170 bytes, and twice that with the slices around it. So a loop in C laid out the counter
+blocks of many boxes, the library encrypted them in one call, and C did the XOR and GHASH. The bytes were plain AES-GCM.
+**It lost,** and is [own_ghash.patch](../experiments/own_ghash.patch). Timed by itself, alternately, on one core of a machine
+whose load was about 100, in µs of CPU a chunk:
+
+| | Own GHASH | The library alone | Saved, by the sums |
+| --- | --- | --- | --- |
+| Start, 1 million narrow chunks, one tenant | 0.54, 0.65, 0.66 | 0.79, 0.79, 0.76 | 21% |
+| The same in 40 Zipf tenants, with summaries | 2.26, 2.93, 2.87 | 2.67, 3.26, 3.11 | 11% |
+| Start, 250,000 of 384 dimensions | 2.52, 1.74, 2.23 | 1.88, 3.25, 2.98 | 20%, within the noise |
+| Copy, narrow | 1.73, 1.81, 1.38 | 3.07, 2.75, 2.98 | 44% |
+| Copy, 384 dimensions | 10.7, 13.8, 12.2 | 14.4, 13.7, 14.0 | 13% |
+
+A real node is like the second row, and a tenth of its start does not pay for a cipher mode of our own. The narrow copy is
+the real price. A review by a model found no wrong byte: tags were compared in constant time, and a bad box was zeroed before
+Python saw it. But the hash key and a box's last block stayed on the stack, C trusted the ranges of the messages that it sealed, ARM
+took another path, and the simulation's search for sealed words never saw what that loop had sealed.
 
 | Not built | Why |
 | --- | --- |
@@ -96,7 +110,7 @@ averaged again whenever it has grown by half. Rows whose numbers the sender has 
 
 ## What stands in the way
 
-A full narrow node should now take about 150 CPU-s here: 75 for records, 45 for its 139,000 summaries, and 25 for its tenants
+With our own GHASH, and so a tenth more now, a full narrow node should take about 150 CPU-s here: 75 for records, 45 for its 139,000 summaries, and 25 for its tenants
 and files. That meets 60 s on four such cores, but not on cores half as fast, and 20 s on eight only just.
 
 - **Records.** No function has more than 7% but the kernel's clearing of pages, with 16 to 19%. numpy has 22% and Python 16%.

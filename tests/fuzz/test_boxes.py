@@ -1,4 +1,4 @@
-"""Sealing and opening many messages at once, against the library. tests/index/test_sharing.py adds the sanitizers."""
+"""Sealing and opening many messages at once, against the library."""
 
 import random
 

@@ -139,9 +139,8 @@ def test_the_kernel_passes_under_the_sanitizers(tmp_path):
     assert run.returncode == 0, (run.stdout + run.stderr).decode()
     catalog = ["tests/lineage/test_ancestry.py", "tests/engine/test_table.py", "tests/engine/test_loops.py"]
     catalog += "tests/fuzz/test_templates.py", "tests/storage/test_cold_reads.py", "tests/fuzz/test_frame_columns.py"
-    catalog += ("tests/fuzz/test_boxes.py",)
     settings["PYTHONMALLOC"] = "malloc"  # or it would not see the ends of Python's small arrays
     command[-3:] = *catalog, "-k", "plain_sets or plain_dictionaries or test_loops or test_templates or as_asked"
-    command[-1] += " or test_frame_columns or test_boxes"
+    command[-1] += " or test_frame_columns"
     run = subprocess.run(command, cwd=ROOT, env=os.environ | settings, capture_output=True)
     assert run.returncode == 0, (run.stdout + run.stderr).decode()

@@ -19,7 +19,7 @@ _FLAGS = ["-O3", "-std=gnu11", "-D_GNU_SOURCE", "-shared", "-fPIC", "-fvisibilit
 # Sums may be reordered, so that they vectorise. NaN and infinity keep their meaning.
 _MATH = ["-fassociative-math", "-fno-signed-zeros", "-fno-trapping-math", "-fno-math-errno"]
 _STRICT = ["-Wall", "-Werror", "-fwrapv"]  # sums of wiped memory may overflow, and are then thrown away
-_AVX2 = ["-mavx2", "-mfma", "-mbmi", "-mbmi2", "-mpopcnt", "-mpclmul"]
+_AVX2 = ["-mavx2", "-mfma", "-mbmi", "-mbmi2", "-mpopcnt"]
 _AVX512 = [*_AVX2, "-mavx512f", "-mavx512bw", "-mavx512dq", "-mavx512vl", "-mavx512vnni"]
 _FLAGS_BY_LEVEL = [[], _AVX2, _AVX512] if platform.machine() == "x86_64" else [[]]
 

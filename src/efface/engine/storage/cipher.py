@@ -4,7 +4,7 @@ import hmac
 import os
 import threading
 from collections.abc import Callable, Iterator
-from itertools import count, pairwise, repeat
+from itertools import count, repeat
 from typing import NamedTuple
 from zlib import crc32
 
@@ -14,14 +14,10 @@ from cryptography.hazmat.primitives import ciphers
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from numpy.typing import NDArray
 
-from efface.engine.heads import Rows, distinct
-from efface.engine.index.kernel import ffi, lib, u8
+from efface.engine.heads import Rows
 
 NONCE_BYTES = 12
 _NONCE = np.dtype([("high", ">u4"), ("low", ">u8")])
-_LEAST_IN_BULK = 64  # messages
-_BLOCKS_A_STEP = 8192  # of 16 bytes, which stay in the cache
-_HAS_BULK = bool(lib.crypt_boxes(ffi.NULL, ffi.NULL, 0, u8(bytearray(16)), ffi.NULL, False))
 
 Offsets = NDArray[np.int64]
 
@@ -78,8 +74,7 @@ class DigestCipher(threading.local):
 
     def __init__(self, key: bytes) -> None:
         aes = ciphers.Cipher(ciphers.algorithms.AES(key), ciphers.modes.ECB())
-        self.seal, self.open = (sealing := aes.encryptor()).update, aes.decryptor().update
-        self.seal_into = sealing.update_into
+        self.seal, self.open = aes.encryptor().update, aes.decryptor().update
 
 
 class Cipher:
@@ -91,7 +86,6 @@ class Cipher:
         self.seal: Callable[[bytes, bytes, None], bytes] = scheme.encrypt
         self.open: Callable[[bytes, bytes, None], bytes] = scheme.decrypt  # raises InvalidTag
         self.digests = DigestCipher(hmac.digest(key, b"efface-slot-key-v1", "sha256")) if key else None
-        self._counters = DigestCipher(key) if key and _HAS_BULK else None  # encrypts GCM's counter blocks
         self.entropy, self.tag_bytes = entropy, 4 if key is None else 16  # what sealing adds
         # Tells a wrong key from damage, which would be shredded.
         self.fingerprint = bytes(8) if key is None else hmac.digest(key, b"efface-shelf-key-v1", "sha256")[:8]
@@ -101,10 +95,6 @@ class Cipher:
         sizes = ends - starts - (NONCE_BYTES + self.tag_bytes)
         if len(starts) and (sizes.min() < 0 or starts.min() < 0 or ends.max() > len(data)):
             raise ValueError("a range is too short to be sealed, or lies outside the data")
-        if self._counters and len(starts) >= _LEAST_IN_BULK:
-            plain, plain_starts = bytearray(int(sizes.sum())), sizes.cumsum() - sizes
-            sizes = self._crypt(data, np.column_stack([starts, plain_starts, sizes]), plain, is_sealing=False)
-            return Messages(plain, plain_starts.astype(np.uint32), sizes)
         nonces = at_any_byte(data, NONCE_BYTES)[starts].tolist()
         boxes = map(data.__getitem__, map(slice, (starts + NONCE_BYTES).tolist(), ends.tolist()))
         opening, opened = map(self.open, nonces, boxes, repeat(None)), list[bytes]()
@@ -124,29 +114,9 @@ class Cipher:
         nonces["low"] = lows = np.arange(count, dtype=np.uint64) + np.uint64(first % (1 << 64))
         nonces["high"] = (first >> 64) + (lows < lows[:1])
         at_any_byte(data, NONCE_BYTES)[starts] = packed = nonces.view((np.void, NONCE_BYTES))
-        if self._counters and count >= _LEAST_IN_BULK:
-            boxes = np.column_stack([starts.astype(np.int64), messages.starts, messages.sizes])
-            self._crypt(data, boxes, messages.data, is_sealing=True)
-        else:
-            sealed = map(self.seal, packed.tolist(), messages.each(), repeat(None))
-            for start, end, box in zip((starts + NONCE_BYTES).tolist(), ends.tolist(), sealed, strict=True):
-                data[start:end] = box
-
-    def _crypt(
-        self, data: bytes | bytearray, boxes: NDArray[np.int64], plain: bytes | bytearray, is_sealing: bool
-    ) -> NDArray[np.uint32]:
-        """As the library would, for a third of what a call for each short message costs. Returns the sizes."""
-        assert self._counters
-        blocks = ((boxes[:, 2] + 31) // 16).cumsum()
-        steps = distinct(np.append(blocks.searchsorted(np.arange(0, blocks[-1], _BLOCKS_A_STEP)), len(boxes))).tolist()
-        sizes = 16 + 16 * np.diff(np.append(0, blocks)[steps])
-        counters, stream = np.empty((2, int(sizes.max()) + 16), np.uint8)
-        at, to, pointer = u8(data), u8(plain), ffi.from_buffer("Box[]", boxes)
-        for (first, end), size in zip(pairwise(steps), sizes.tolist(), strict=True):
-            lib.count_blocks(at, pointer + first, end - first, u8(counters))
-            self._counters.seal_into(counters.data[:size], stream.data)
-            lib.crypt_boxes(at, pointer + first, end - first, u8(stream), to, is_sealing)
-        return boxes[:, 2].astype(np.uint32)
+        sealed = map(self.seal, packed.tolist(), messages.each(), repeat(None))
+        for start, end, box in zip((starts + NONCE_BYTES).tolist(), ends.tolist(), sealed, strict=True):
+            data[start:end] = box
 
     def nonces(self) -> Iterator[bytes]:
         """Counts up from a fresh random point. Nothing stored feeds into it, so an old disk cannot repeat a nonce."""
