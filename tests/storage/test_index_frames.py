@@ -206,3 +206,17 @@ async def test_unused_slots_take_no_disk_and_a_start_reads_no_hole(tmp_path):
     disk.read = lambda *where: (data := read(*where), sizes.append(len(data)))[0]
     steps_of(SegmentStore(disk, FOLDER, PLAIN), disk)
     assert sum(sizes) < sum(64 * each.slots + each.index_end - each.start + 65_536 for each in store.segments)
+
+
+@pytest.mark.parametrize("load", [reopen, reopen_quickly])
+async def test_what_a_power_loss_left_around_a_hole_is_shredded_with_no_new_block(tmp_path, load):
+    store, _ = reopen(disk := RealDisk(tmp_path))
+    put(store, *map(sample, range(1, 20)))
+    await store.sync()
+    last = store.segments[-1]
+    for page in 0, 50:  # of an append, whose other pages never reached the disk
+        disk.write(last.path, last.end + 4096 * page, b"torn" * 1024)
+    disk.sync(last.path)
+    blocks = (tmp_path / last.path).stat().st_blocks
+    await load(disk)[0].shred()
+    assert b"torn" not in contents(disk) and (tmp_path / last.path).stat().st_blocks == blocks

@@ -2,7 +2,7 @@
 
 import threading
 from collections.abc import Callable, Iterable, Iterator, Set
-from itertools import groupby
+from itertools import groupby, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -22,6 +22,7 @@ Range = tuple[int, int]
 
 _READ_AHEAD_BYTES = 1 << 18
 _SLOTS_A_WRITE = 256
+_PAGE_BYTES = 4096
 
 
 def coalesce(ranges: Iterable[Range]) -> list[Range]:
@@ -104,11 +105,12 @@ class Segment:
         return filter(is_live, (table[at : at + 16] for at in range(0, len(table), SLOT_BYTES)))
 
     def junk_in(self, disk: Disk, start: int, end: int) -> Iterator[Place]:
-        """Of a range that no slot claims. It is no more than was written, since zeros over a hole would need room."""
+        """Of a range that no slot claims. Only pages that hold something, since zeros over a hole would need room."""
         for at in range(start, end, STEP_BYTES):
             if not ZEROS.startswith(some := disk.read(self.path, at, min(STEP_BYTES, end - at))):
-                blank = len(some) - len(some.lstrip(b"\0"))
-                yield self.id, 0, 0, at + blank, len(some.rstrip(b"\0")) - blank
+                pages = pairwise([0, *range(-at % _PAGE_BYTES, len(some), _PAGE_BYTES), len(some)])
+                written = coalesce((first, last) for first, last in pages if not ZEROS.startswith(some[first:last]))
+                yield from ((self.id, 0, 0, at + first, last - first) for first, last in written)
 
     def shred_slots(self, disk: Disk, places: Iterable[Place]) -> int:
         """With the index frames that they name. Returns the bytes written, as does `zero`."""
