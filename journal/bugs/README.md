@@ -951,5 +951,6 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [Two tests each failed once under heavy load](two_tests_failed_once.md)
 - [The writes' benchmark stopped at a record that got `unavailable`](writes_benchmark_stops_at_back_pressure.md)
 - [After a power loss, a purge on a full disk wrote over holes](junk_spanned_holes.md)
+- [Deleting snapshots freed nothing of key files that lay in a manifest](inline_keys_kept_bundle_full.md)
 - [A removed node kept a draft of a note](removed_node_kept_a_draft_note.md)
 - [A search of six shards always asked the same replica](six_shards_one_replica.md)
