@@ -8,8 +8,10 @@ import pytest
 
 from efface.shard import calls
 from efface.shard.replication import commit_window
+from tests.simulation.folders import remains_on_disks
 from tests.simulation.plain import record
-from tests.simulation.scripted import Tenant, simulated
+from tests.simulation.redactions import CARD, first_version, redact
+from tests.simulation.scripted import Tenant, reach, simulated
 
 CYCLE_S = commit_window.SLOT_MS * commit_window.SLOTS_A_CYCLE / 1000
 
@@ -86,3 +88,45 @@ def test_callers_that_wait_for_each_reply_keep_most_of_their_rate(callers, shard
         assert windowed >= least_share * plain
 
     simulated(nodes=1)(script)()
+
+
+@pytest.mark.parametrize("fault", ["erasure", "redaction", "primary", "power"])
+@simulated()
+async def test_what_happens_while_writes_wait_loses_none_and_shows_nothing_erased(shop, monkeypatch, fault):
+    def note_waiting(window, keys, *more):
+        if released := arrive(window, keys, *more):
+            waits.append(released)
+        return released
+
+    async def write(tenant: Tenant, written) -> None:
+        if await tenant.is_stored(written) and written.id.startswith("r"):
+            stored.append((tenant, written.id))
+
+    async def keep_writing() -> None:
+        for number in itertools.count():
+            its_own = rng.choice([record(f"a{number}", CARD, who="ada"), first_version("t")])
+            world.spawn(
+                write(shop, its_own) if number % 3 else write(rng.choice(tenants), record(f"r{number}", "text"))
+            )
+            await asyncio.sleep(rng.expovariate(60))
+
+    world, rng, waits, stored = shop.world, random.Random(0), [], []
+    tenants, arrive = [shop, shop.other("second")], commit_window.CommitWindow.arrive
+    monkeypatch.setattr(commit_window.CommitWindow, "arrive", note_waiting)
+    await shop.store(first_version("t"))
+    writing = world.spawn(keep_writing())
+    await reach("waiting writes", lambda: len(waits) > 20 and sum(not each.done() for each in waits) >= 3, 0.002)
+    if fault == "primary":
+        await shop.fail_over(0)
+    for machine in world.machines.values() if fault == "power" else ():
+        machine.kill(power=True)
+        machine.start()
+    erasing = [shop.erase("ada"), redact(shop, "t")][:: -1 if fault == "redaction" else 1]
+    erasures = [await each for each in erasing]
+    assert not await shop.found(CARD)
+    for erasure in erasures:
+        await shop.certificate(erasure)
+    writing.cancel()
+    await asyncio.sleep(1)
+    assert not await shop.found(CARD) and not remains_on_disks(shop, CARD)
+    assert len(stored) > 10 and all([await tenant.has_text(name, "text") for tenant, name in stored])
