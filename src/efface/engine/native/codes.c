@@ -45,7 +45,7 @@ uint32_t api_checksum(void) { return API_CHECKSUM; }
 int cpu_level(void) {
 #ifdef __x86_64__
 #define HAS(feature) __builtin_cpu_supports(feature)
-    if (HAS("avx2") && HAS("fma") && HAS("bmi2") && HAS("pclmul"))
+    if (HAS("avx2") && HAS("fma") && HAS("bmi2"))
         return 1 + (HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl") && HAS("avx512vnni"));
 #endif
     return 0;
