@@ -1,14 +1,18 @@
 """A subject that an artifact gains reaches its earlier versions and what was made from them, as a record's does."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
 from efface.api import schemas as s
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.bundling import Backup
+from tests.simulation.clients import vector_of
 from tests.simulation.folders import restore_folders
 from tests.simulation.plain import record, summary
-from tests.simulation.scripted import losing_writes, reach, simulated
+from tests.simulation.redactions import open_shop
+from tests.simulation.scripted import losing_writes, reach, simulated, within
 from tests.simulation.test_artifact_subjects import CARD, answer, anywhere, asker, deletion, is_traceless
 from tests.simulation.test_following import as_parent, note, told
 
@@ -150,3 +154,80 @@ async def test_many_descendants_and_many_posts_in_one_call(shop):
     assert await told(shop, *posts) == ["stored"] * 100
     await shop.erase("ada")
     assert await shop.found(CARD) == []
+
+
+@pytest.mark.parametrize("after_s", [0.005, 0.02, 0.05, 0.1])
+@pytest.mark.parametrize("meanwhile", ["failover", "snapshot", "spread"])
+@simulated(shards=2, encrypt=False)
+async def test_a_post_that_is_under_way(shop, meanwhile, after_s):
+    await found_a_family(shop)
+    parent = await as_parent(shop, "a")
+    await shop.store(*(note(f"copy {n}", CARD, parent) for n in range(150)))
+    snapshot = await shop.snapshot()
+    posting = shop.world.spawn(shop.store(naming("ada", "ben", "cy")))
+    await asyncio.sleep(after_s)
+    if meanwhile == "failover":
+        await shop.fail_over(shop.world.etcd.state.shards.index(shop.shards[0]))
+    elif meanwhile == "spread":
+        await shop.spread(2)
+    else:
+        snapshot = await shop.snapshot()
+    await posting
+    if meanwhile != "failover":
+        await shop.restore(snapshot)
+    await shop.certificate(await shop.erase("ada"))
+    assert await shop.found(CARD) == [] and await is_traceless(shop, CARD)
+
+
+@simulated(shards=2, nodes=7, evict_after_s=5.0)
+async def test_a_shard_that_is_given_up_by_itself_keeps_the_gain(shop):
+    await found_a_family(shop)
+    await shop.snapshot()
+    await shop.store(naming("ada"))
+    shop.lose(*shop.shards[0].holders)
+    assert (await within(900, lambda: shop.once("get_artifact", id="a"), 5)).subjects == ["ada"]
+    await shop.certificate(await shop.erase("ada"))
+    assert await texts(shop) == LEFT
+    assert CARD not in await words_in_snapshots(shop.world, unshown=True)
+
+
+@simulated()
+async def test_a_build_that_was_leased_before_the_gain_and_a_redaction_after_it(shop):
+    await shop.store(record("his", "kept", revision=1), record("third", "too", revision=1))
+    await shop.store(note("a", CARD, "his"))
+    await shop.store(summary("digest", ["third"], None, await as_parent(shop, "a")))
+    await shop.store(summary("week", ["third"], CARD, await as_parent(shop, "a")))
+    jobs = await reach("a build", shop.lease)
+    await shop.store(naming("ada"))
+    await shop.complete(*jobs)
+    await shop.store(record("third", "clean", revision=2, redact=True))
+    await shop.serve()
+    assert await shop.found(CARD) == ["a", "digest", "week"]
+    await shop.certificate(await shop.erase("ada"))
+    assert await is_traceless(shop, CARD)
+    await shop.serve()
+    assert [await shop.text("digest"), await shop.text("week")] == ["clean", "clean"]
+
+
+@anywhere
+@pytest.mark.parametrize("is_hidden_remote", [False, True])
+@pytest.mark.parametrize("is_restored", [False, True])
+@simulated(shards=2)
+async def test_a_nightly_summary_that_is_posted_over(shop, is_remote, is_restored, is_hidden_remote):
+    await shop.store(record(his := await open_shop(shop, is_remote), "kept"))
+    await shop.ask("condense")
+    [job] = await reach("a build", shop.lease)
+    await shop.ask("complete_jobs", s.CompleteJobs([s.JobResult(job.token, [s.JobOutput(CARD, vector_of(CARD))])]))
+    [name] = await shop.found(CARD)
+    ada, snapshot = await asker(shop, is_hidden_remote), await shop.snapshot()
+    await shop.store(answer(name, CARD, ada, parents=[his]))
+    if is_restored:
+        await shop.restore(snapshot)
+        await shop.settle()
+        assert await shop.found(CARD) == [name]
+    async with shop.purges_held():
+        erasure = await shop.erase(ada)
+        assert await shop.found(CARD) == []
+        await shop.store(note(name, "clean", his))
+    await shop.certificate(erasure)
+    assert await is_traceless(shop, CARD)

@@ -55,9 +55,21 @@ def _unreached(slice_: Slice, artifact: bytes, people: list[bytes]) -> list[byte
 
 async def forgotten_gains(primary: Primary) -> dict[bytes, Unreached]:
     """By tenant, in a shard that has gone back. It goes by seqnos, so it must come before anything is changed."""
-    tenants = primary.state.tenants
-    firsts = [one for one in primary.replica.slices() if one.shard in tenants[one.tenant].shards[:1]]
-    return {one.tenant: await _forgotten_in(primary, one) for one in firsts if one.catalog.children}
+    found = dict[bytes, Unreached]()
+    for slice_ in [one for one in primary.replica.slices() if one.catalog.artifact_keys]:
+        is_first = slice_.shard in primary.state.tenants[slice_.tenant].shards[:1]
+        if unreached := await (_forgotten_in if is_first else _summaries_posted_over)(primary, slice_):
+            found[slice_.tenant] = unreached
+    return found
+
+
+async def _summaries_posted_over(primary: Primary, slice_: Slice) -> Unreached:
+    found = Unreached()
+    async for keys in paced(list(slice_.catalog.recipes), STEP_ITEMS):
+        summaries = {gain_key(key): key for key in keys}
+        for gain, person, _ in slice_.context.door.logged.subjects(list(summaries), primary.state.position):
+            found.setdefault(summaries[gain], []).append(person)
+    return found
 
 
 async def _forgotten_in(primary: Primary, slice_: Slice) -> Unreached:

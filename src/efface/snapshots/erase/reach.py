@@ -14,7 +14,7 @@ import numpy as np
 
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Refused, Unavailable
-from efface.base.gains import gain_key, seqno_in
+from efface.base.gains import ABOVE_ALL, gain_key, seqno_in
 from efface.base.items import Head, Kind, has_words
 from efface.base.tasks import paced
 from efface.bundle.copies import Damaged
@@ -104,7 +104,8 @@ class Reach:
         async for records in paced(unpack(targets.reached), RECORDS_A_STEP):
             causes |= {record: [] for record in records if record not in causes}
         old_meta = bool(erased_before_upgrade(self._state, tenant))
-        gains = await self._gains(targets.tombstones) if own == known.shards[0] else {}
+        gains = await self._gains(targets.tombstones)
+        gains = gains if own == known.shards[0] else dict.fromkeys(gains, ABOVE_ALL)
         return Erased(frozenset(unpack(targets.tombstones)), causes, targets.gone_artifacts, old_meta, gains)
 
     async def _gains(self, tombstones: bytes) -> dict[bytes, int]:
