@@ -53,6 +53,7 @@ class Answers:
             self._write: 1,
             self._post: 4,
             self._post_again: 3,
+            self._gain: 1,
             self._look: 4,
             self._erase: 0.6,
             self._spread: 0.1,
@@ -95,9 +96,19 @@ class Answers:
         if sure := [answer for answer in self._answers[-12:] if answer.is_sure and self._is_untouched(answer)]:
             await self._send(self._random.choice(sure), [])
 
-    async def _send(self, answer: Answer, artifacts: list[s.StoredArtifact]) -> None:
+    async def _gain(self) -> None:
+        """A parent gains a stranger, for whose erasure alone its child must go."""
+        heirs = [one for one in self._answers if one.has_parent and one.is_sure and self._is_untouched(one)]
+        if heirs and (parent := heirs[-1].ancestors[0]).is_sure and self._is_untouched(parent):
+            await self._send(parent, [], stranger := self._history.word("u", TENANT))
+            await asyncio.sleep(self._random.uniform(0, 3))
+            await self._clients.erase(stranger)
+            await self._check(heirs[-1])
+
+    async def _send(self, answer: Answer, artifacts: list[s.StoredArtifact], stranger: str = "") -> None:
         history, rng = self._history, self._random
         people = rng.sample(self._people[-5:], rng.randint(0 if answer.subjects or artifacts else 1, 2))
+        people = [stranger] if stranger else people
         articles = [name for name in self._articles[-3:] if history.records[name].acknowledged and rng.random() < 0.5]
         if not (people or articles or artifacts):
             return

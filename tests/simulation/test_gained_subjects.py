@@ -1,11 +1,15 @@
 """A subject that an artifact gains reaches its earlier versions and what was made from them, as a record's does."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from efface.api import schemas as s
+from efface.shard.writes import artifact_subjects
+from tests.set_up import SetUpFailed
+from tests.simulation.answers import Answers
 from tests.simulation.archive import words_in_snapshots
 from tests.simulation.bundling import Backup
 from tests.simulation.clients import vector_of
@@ -231,3 +235,13 @@ async def test_a_nightly_summary_that_is_posted_over(shop, is_remote, is_restore
         await shop.store(note(name, "clean", his))
     await shop.certificate(erasure)
     assert await is_traceless(shop, CARD)
+
+
+def test_the_schedules_checker_notices_a_gain_that_is_not_passed_down():
+    @simulated(nodes=1)
+    async def run(shop):
+        await (await Answers(shop.clients).open()).run(40)
+
+    run()
+    with patch.object(artifact_subjects, "gained_by", return_value={}), pytest.raises(SetUpFailed, match="outlived"):
+        run()
