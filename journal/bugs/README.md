@@ -955,3 +955,4 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A removed node kept a draft of a note](removed_node_kept_a_draft_note.md)
 - [A search of six shards always asked the same replica](six_shards_one_replica.md)
 - [A subject that an artifact gained missed its children and its saved versions](gained_subject_misses_children.md)
+- [Five ways past a cascade, and three by which retention deleted too much or too little](cascades_missed_work_under_way.md)

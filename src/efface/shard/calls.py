@@ -164,6 +164,7 @@ class Terms(Struct, array_like=True, frozen=True, gc=False):
     row_key: bytes | None = None
     is_blind: bool = False  # nothing tells whether it was sent before or after what is stored
     cascade: Annotated[bool, since(7)] = False
+    rules_at: Annotated[int, since(7)] = 0  # of a deletion by retention: the `changed_at` of the rules that it goes by
 
 
 class Earlier(Struct, array_like=True):

@@ -10,7 +10,7 @@ to sweep for a record that lives again: all that a sweep finds is from before th
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import ClassVar
 from weakref import WeakKeyDictionary
@@ -40,6 +40,7 @@ TENANTS_AT_ONCE = 16
 ARTIFACTS_A_COMMIT = 256
 
 _sweeping = WeakKeyDictionary[Slice, asyncio.Lock]()
+_clean = WeakKeyDictionary[Slice, set[bytes]]()  # what the sweep under way has withdrawn, and only a build can refill
 
 
 class NoteCascades(calls.ToPrimary[None]):
@@ -68,13 +69,14 @@ async def run(primary: Primary) -> None:
     )
 
 
-async def before_post(primary: Primary, tenant: bytes) -> None:
+async def before_post(primary: Primary, tenant: bytes, artifact: bytes) -> None:
     """A post must be stored in the step in which this returns."""
     while (due := primary.slice(tenant).catalog.cascades) and due.revived:
         records = list(due.revived)[:RECORDS_A_SWEEP]
         await _sweep(primary, tenant, records)
         if not all(_is_ours(primary.slice(tenant), key) for key in records if key in due.revived):
             raise Unavailable("some of the tenant's records are being moved between its shards")
+    _clean.get(primary.slice(tenant), set()).discard(artifact)
 
 
 async def _sweep_and_save(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
@@ -91,8 +93,10 @@ async def _sweep(primary: Primary, tenant: bytes, records: list[bytes]) -> list[
     async with _sweeping.setdefault(slice_, asyncio.Lock()):
         catalog, due = slice_.catalog, (slice_.catalog.cascades or Cascades()).unswept
         versions = {key: due[key] for key in records if key in due}
-        # Meanwhile a post may cite one that has yet to go. A build that follows a withdrawal is clean.
-        while reached := [key for key in _with_words(catalog, list(versions)) if key not in withdrawn]:
+        clean = _clean[slice_] = set()
+        primary.end_builds(tenant, [key for key in _descendants(catalog, list(versions)) if key in catalog.recipes])
+        # Meanwhile a post may cite one that has yet to go.
+        while reached := [key for key in _with_words(catalog, list(versions)) if key not in clean]:
             lineages = {key: catalog.lineage.current(key) for key in catalog.parents_first(sorted(reached))}
             async for many in paced(lineages, ARTIFACTS_A_COMMIT):
                 async for keys in paced(many, deleting.ARTIFACTS_A_STEP):
@@ -100,20 +104,28 @@ async def _sweep(primary: Primary, tenant: bytes, records: list[bytes]) -> list[
                     for key in keys:
                         if not catalog.alive(key) or catalog.lineage.current(key) != lineages[key]:
                             continue
+                        clean.difference_update(children := list(catalog.children.get(key, ())))
                         if key in catalog.recipes:
                             changes.store(primary, primary.slice(tenant), [_withdrawn(slice_.stored(key))])
                             withdrawn[key] = None
+                            clean.add(key)
+                            primary.end_builds(tenant, [key, *children])  # an overdue one would be stored all the same
                         else:
                             deleting.delete(primary, primary.slice(tenant), key)
                 await primary.committed()
+        del _clean[slice_]
         await _clear(primary, tenant, versions, is_unswept=False)
     return list(withdrawn)
 
 
+def _descendants(catalog: Catalog, records: list[bytes]) -> Iterable[bytes]:
+    numbers = catalog.living(records)[1]
+    return catalog.lineage.reached(numbers[numbers != 0])
+
+
 def _with_words(catalog: Catalog, records: list[bytes]) -> list[bytes]:
     """Their descendants that have content or `meta`, shown or not."""
-    numbers = catalog.living(records)[1]
-    heads = filter(None, map(catalog.alive, catalog.lineage.reached(numbers[numbers != 0])))
+    heads = filter(None, map(catalog.alive, _descendants(catalog, records)))
     return [head.key for head in heads if head.chunks or head.key in catalog.with_meta]
 
 

@@ -42,7 +42,7 @@ class Jobs:
         self._count = 0
         self.parsing_us = 0  # of the results since the last wait for a commit
         self.unawaited_results = 0  # of the built-in workers, since they last waited for a commit
-        primary.on_job = self._changed
+        primary.on_job, primary.end_builds = self._changed, self.start_over
         for slice_ in primary.replica.slices():
             slice_.on_job = self._changed
             if slice_.catalog.waiting.records:

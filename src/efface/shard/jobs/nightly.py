@@ -228,6 +228,7 @@ async def run_nightly(primary: Primary) -> NoReturn:
                     begun, owed = night, dict.fromkeys(primary.replica.tenants())
                     owed.pop(env.digests.tenant(PROBE_TENANT), None)
                     retention.owe(owed)
+                    await attempt(retention.note_time())
                 arrivals = state.arrivals.get(shard, {}).items()
                 late = {tenant: at for tenant, (its_ms, at) in arrivals if _night(nightly_at, its_ms) < night}
                 if is_due or late:

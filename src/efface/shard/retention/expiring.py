@@ -18,12 +18,12 @@ from efface.cluster.control import commands as c
 from efface.engine.catalog import BUCKETS, bucket_of
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS
 from efface.shard import calls
-from efface.shard.jobs import deleting
+from efface.shard.jobs import changes, deleting
 from efface.shard.replication.primary import Primary
 from efface.shard.retention.policy import DAY_MS, Judge, Policy, Verdict
 from efface.shard.routing import by_shard
 from efface.shard.writes.records import write_records
-from efface.shard.writes.updates import body_of
+from efface.shard.writes.updates import body_of, with_detail
 
 STRETCH_S = 2.0
 READS_A_STEP = 128
@@ -142,10 +142,11 @@ class Stretch:
             self._count(deleted=len(versions))
             return
         while left:
+            await primary.follower.propose()  # this process may have missed a change of the rules
             self._require_same_rules()
             heads = (Head(primary.env.digests.of(tenant, "record", name), Kind.RECORD, deleted=True) for name in left)
             drafts = [Item(head, Body(name, "chunk", [], _NO_DETAIL)) for head, name in zip(heads, left, strict=True)]
-            terms = [calls.Terms(versions[name], False, cascade=True) for name in left]
+            terms = [calls.Terms(versions[name], False, cascade=True, rules_at=self._changed_at) for name in left]
             to = primary.replica.number, self._state.position, primary.term, tenant
             seen = primary.last_seqno(primary.slice(tenant))
             call = calls.WriteRecords(*to, seen, calls.Earlier(), drafts, terms, [None] * len(left))
@@ -161,9 +162,13 @@ class Stretch:
         slice_ = primary.slice(tenant)
         catalog, deleted, bereft, count = slice_.catalog, list[bytes](), dict[bytes, None](), 0
         undated_ms = self._state.retention.first_ms or self._now_ms
+        latest_ms = max(self._now_ms, self._state.retention.last_ms, primary.env.wall_ms())  # the run may be old
 
         def is_posted(key: bytes) -> bool:
             return key not in catalog.recipes and key not in catalog.vacant and bool(catalog.alive(key))
+
+        def posted_ms(key: bytes) -> int:
+            return 1000 * artifact_detail(body_of(slice_.stored(key)).detail).posted_s or undated_ms
 
         def weight_of(key: bytes) -> int:
             return max(STEP_BYTES // STEP_ITEMS, slice_.stored_bytes(key) if is_posted(key) else 0)
@@ -172,13 +177,18 @@ class Stretch:
         listed = catalog.states(range(after[0], min(end, BUCKETS))) if catalog.artifacts else {}
         due = sorted((key for key in listed if key in catalog.artifact_keys and _place(key) > after), key=_place)
         last = bytes([end]) if end < BUCKETS else None
+        is_dry, knows_rules = self._changed_at is None, False
         async for keys in paced_by(due, STEP_BYTES, weight_of):
+            if not (is_dry or knows_rules) and any(posted_ms(key) <= posted_by_ms for key in filter(is_posted, keys)):
+                await primary.follower.propose()  # as for records
+                knows_rules = True
             await primary.writable()
             for key in filter(is_posted, keys):
-                posted_ms = 1000 * artifact_detail(body_of(slice_.stored(key)).detail).posted_s
-                if is_due := (posted_ms or undated_ms) <= posted_by_ms:
-                    count += 1
-                if is_due and self._changed_at is not None:
+                if (at_ms := posted_ms(key)) > latest_ms + DAY_MS and not is_dry:  # by a clock that was ahead
+                    redated = with_detail(slice_.stored(key), posted_s=latest_ms // 1000)
+                    changes.store(primary, primary.slice(tenant), [redated])
+                count += at_ms <= posted_by_ms
+                if at_ms <= posted_by_ms and not is_dry:
                     self._require_same_rules()
                     bereft |= catalog.descendants(key)
                     deleted.append(deleting.delete(primary, primary.slice(tenant), key).head.key)

@@ -29,8 +29,12 @@ class NightlyRetention:
 
     async def note_upgrade(self) -> None:
         """Artifacts from before it have no time of their own."""
-        retention, primary = self._state.retention, self._primary
-        if retention.has_undated_artifacts and not retention.first_ms and primary.replica.number == 0:
+        if self._state.retention.has_undated_artifacts and not self._state.retention.first_ms:
+            await self.note_time()
+
+    async def note_time(self) -> None:
+        """Each night, rules or not, since no post is dated before the last such time."""
+        if (primary := self._primary).replica.number == 0 and self._state.version >= 7:
             await primary.propose(c.RetentionRan(await agreed_ms(primary.env, self._state), None, {}))
 
     async def run(self) -> None:

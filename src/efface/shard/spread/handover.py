@@ -36,7 +36,7 @@ from efface.shard.spread.homes import home_of
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.store import Store
 from efface.shard.writes.artifacts import derive
-from efface.shard.writes.updates import body_of
+from efface.shard.writes.updates import body_of, cascade_in
 
 SUMMARIES_A_STEP = 8
 SUMMARIES_A_CALL = 256
@@ -195,14 +195,15 @@ async def _take(primary: Primary, call: TakeSummaries) -> None:
     primary.require_room()
     door, redacted_at = primary.replica.context.door, primary.state.tenants[call.tenant].redacted_at
     parents = door.current_keys(call.tenant, [key for _, keys in call.summaries for key in keys])
-    remote = await RemoteParents(primary, call.tenant).describe(parents)
-    is_late = primary.state.shards[call.home].term != call.home_term
-    if remote.unreachable or is_late or primary.state.tenants[call.tenant].redacted_at != redacted_at:
-        raise Unavailable(f"the summaries of shard {call.home} cannot be handed over now")
-    slice_ = primary.slice(call.tenant)
-    for summary, keys in call.summaries:
-        if summary.head.key not in slice_.catalog.heads:
-            _store(primary, slice_, summary, keys, remote)
+    async with primary.publishing.turn(call.tenant, call.summaries[0][0].head.key):  # so that a cascade waits for it
+        remote = await RemoteParents(primary, call.tenant).describe(parents)
+        is_late = primary.state.shards[call.home].term != call.home_term
+        if remote.unreachable or is_late or primary.state.tenants[call.tenant].redacted_at != redacted_at:
+            raise Unavailable(f"the summaries of shard {call.home} cannot be handed over now")
+        slice_ = primary.slice(call.tenant)
+        for summary, keys in call.summaries:
+            if summary.head.key not in slice_.catalog.heads:
+                _store(primary, slice_, summary, keys, remote)
     await primary.committed()
 
 
@@ -218,10 +219,12 @@ def _store(primary: Primary, slice_: Slice, summary: Item, parents: list[bytes],
         return
     detail = artifact_detail(body.detail)
     job = derive(primary, slice_, calls.ArtifactDraft(head.key, body.id, body.label, detail.recipe, usable, [], None))
-    if is_erased or usable != parents:
+    now = artifact_detail(body_of(job).detail)
+    # A parent may have been deleted with `cascade` and revived while the summary was on its way.
+    has_missed_sweep = now.read != detail.read and any(cascade_in(slice_.stored(key)) for key in usable)
+    if is_erased or usable != parents or has_missed_sweep:
         changes.store(primary, slice_, [Item(replace(job.head, version=head.version, purged=is_erased), job.body)])
         return
-    now = artifact_detail(body_of(job).detail)
     body = replace(body, detail=encode_detail(replace(detail, order=now.order)))
     [stored] = changes.store(primary, slice_, [Item(replace(head, sources=job.head.sources), body)])
     # A parent's edit may have been reported here before the summary came.

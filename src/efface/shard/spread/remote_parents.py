@@ -87,7 +87,8 @@ class RemoteParents:
         if older := {head.key: head.version for head in described if head.version < known.get(head.key, 0)}:
             await _refresh_descendants(primary, self._tenant, older)
         async for sources in paced(answer.changed, 2 * STEP_ITEMS):
-            _merge_sources(primary, primary.slice(self._tenant), sources, dead)
+            slice_ = primary.slice(self._tenant)
+            _merge_sources(primary, slice_, [one for one in sources if not _is_overtaken(slice_, one, known)], dead)
         return answer.used
 
     def refusals(self, slice_: Slice, records: Sequence[bytes]) -> dict[bytes, WriteStatus]:
@@ -124,6 +125,15 @@ async def _refresh_descendants(primary: Primary, tenant: bytes, records: dict[by
         return None
 
     await changes.change_all(primary, tenant, reached, unless_posted_before)
+
+
+def _is_overtaken(slice_: Slice, source: Item, known: Mapping[bytes, int]) -> bool:
+    """Whether a quicker answer has told of a later cascade. Its sweep may be over, so the record must not come back."""
+    own = slice_.catalog.alive(source.head.key)
+    if not own or own.version <= source.head.version or own.version == known[own.key]:
+        return False
+    cascade = cascade_in(slice_.stored(own.key))
+    return cascade is not None and cascade.version > source.head.version
 
 
 def _merge_sources(primary: Primary, slice_: Slice, sources: Iterable[Item], dead: Mapping[bytes, int]) -> None:

@@ -82,7 +82,7 @@ async def _publish_all(
     while (at := len(outcomes)) < len(call.drafts):
         sent = call.drafts[at]
         if not (tenant.gone or sent.deleted):
-            await cascading.before_post(primary, call.tenant)
+            await cascading.before_post(primary, call.tenant, sent.key)
         if tenant.gone:
             return [("erased", None)] * len(call.drafts)
         slice_ = primary.slice(call.tenant)

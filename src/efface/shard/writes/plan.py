@@ -200,6 +200,8 @@ class Plan:
             self._forgotten[head.key], known = united(self._forgotten.get(head.key, b""), known.subjects), None
         if self._stuck and (head.key in self._stuck or self._staged.get(head.key[:PREFIX_BYTES]) in self._stuck):
             return "unavailable", None
+        if terms.rules_at and terms.rules_at != self._primary.state.retention.changed_at(self.slice.tenant):
+            return "unavailable", None
         if not (known or is_covered or self._is_dry) and self._is_alone(sent):
             return self._create(sent)
         event = event_of(sent)

@@ -5,6 +5,7 @@ That serves its older children too, since no primary gives up a cited lineage wh
 """
 
 from efface.base.items import Head
+from efface.engine.catalog import seqno_in
 from efface.engine.lineage.sources import key_of, unpack
 
 
@@ -29,6 +30,10 @@ class Citations:
             for parent, seqno in zip(map(key_of, lineage.cited()), lineage.read_at, strict=True):
                 self._read_at[parent] = max(seqno, self._read_at.get(parent, 0))
         return True
+
+    def outdated(self, states: dict[bytes, int]) -> list[bytes]:
+        """The saved artifacts that have changed since."""
+        return [key for key, seqno in self._saved.items() if seqno_in(states.get(key, 0)) > seqno]
 
     def take_lacking(self) -> list[bytes]:
         """The parents, of those admitted since the last call, that are not saved in a version as late as was read."""

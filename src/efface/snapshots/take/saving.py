@@ -20,6 +20,7 @@ from efface.base.items import Item, Kind, artifact_detail
 from efface.bundle.stores.objects import ArchiveError, reserve
 from efface.engine.catalog import seqno_in
 from efface.engine.slice import size_of
+from efface.shard.writes.updates import cascade_in
 from efface.snapshots.bundle import LAST, KeyFile, View
 from efface.snapshots.format import content
 from efface.snapshots.format.content import ContentFile, Inspection
@@ -57,6 +58,7 @@ class Progress:
     dependent: dict[bytes, None] = field(default_factory=dict)  # the keys of artifacts and watermarks, which come last
     rows: dict[str, bytes] = field(default_factory=dict)
     citations: Citations = field(default_factory=Citations)
+    may_follow_sweep: bool = False  # a record with a cascade has changed between the listing and its save
     layout: tuple[list[str], list[int]] = ([], [])  # of the key file, as the step left it
 
 
@@ -160,10 +162,17 @@ class _Step:
                     if item.head.kind in (Kind.ARTIFACT, Kind.WATERMARK):
                         progress.dependent[item.head.key] = None
                     else:
+                        is_changed = item.head.seqno != seqno_in(progress.listed[item.head.key])
+                        progress.may_follow_sweep |= bool(is_changed and item.body and cascade_in(item))
                         await self._add(item)
                 if self._is_over:
                     progress.unwritten += reversed(keys)
                     break
+        if progress.may_follow_sweep and not progress.unwritten:
+            # No restore would sweep for it again, and a reused row may be of a summary from before the sweep.
+            outdated = partial(progress.citations.outdated, await self._live.states())
+            progress.dependent |= dict.fromkeys(await self._site.offload(outdated))
+            progress.may_follow_sweep = False
         return not progress.unwritten
 
     async def write_dependent(self) -> bool:
