@@ -36,8 +36,14 @@ async def unite(
             alone = joined(latest, latest)  # in the same form, so that all of the two can be compared
             is_edited = key in cited or (record.values, record.revision) != (alone.values, alone.revision)
             own, *lost = (set(record_detail(body_of(side).detail).subjects) for side in sides)  # their names
-            if is_edited or not all(map(own.issuperset, lost)) or (record, subjects) != (alone, sides[0].head.subjects):
+            gains = not all(map(own.issuperset, lost)) or _with_last_aliases(sides) is not sides[0]
+            if is_edited or gains or (record, subjects) != (alone, sides[0].head.subjects):
                 yield _as_item(record, subjects, sides, version, is_edited)
+
+
+def _with_last_aliases(sides: Sequence[Item]) -> Item:
+    """Of a hidden record. Among equal revisions, the latest side has the list that was set last."""
+    return max(sides, key=lambda side: record_detail(body_of(side).detail).aliases_revision)
 
 
 def _all_joined(sides: Sequence[Item], model: int) -> Record:
@@ -97,5 +103,7 @@ def _as_item(record: Record, subjects: bytes, sides: Sequence[Item], version: in
     if cascades := [detail.cascade for detail in details if detail.cascade]:  # either side may lack its sweep
         is_shared = len({each.version for each in cascades}) == 1 and len(cascades) == len(details)
         item = with_detail(item, cascade=max(cascades) if is_shared else Cascade(max(cascades).version, is_untold=True))
+    listing = record_detail(body_of(_with_last_aliases(sides)).detail)
+    item = with_detail(item, aliases=listing.aliases, aliases_revision=listing.aliases_revision)
     item = with_detail(item, united_from=details[0].united_from or latest.head.version)
     return with_detail(item, rewritten=version if is_edited else details[0].rewritten, unreported=True)
