@@ -945,6 +945,9 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [Tests and a fault looked for etcd under a name that it no longer has](fetched_etcd_name.md)
 - [A test of real nodes failed if it ran at 02:00 UTC](night_fell_in_a_test.md)
 - [The tests of membership waited for one answer and checked the next](settled_test_asked_twice.md)
+- [A request in capitals could erase another mailbox's owner](request_took_capitals_for_another_mailbox.md)
+- [A request was complete while something of hers stayed in a tenant that had not matched](request_complete_too_soon.md)
+- [Folders from both sides of a give-up lost a subject's aliases](united_folders_lost_aliases.md)
 - [A summary stayed set aside in a simulated schedule](summary_set_aside_after_restore.md)
 - [Three tests raced with etcd, and failed now and then](tests_raced_with_etcd.md)
 - [Four gaps in tokens' expiry and in a bucket's credentials](tokens_and_credentials_outran_their_terms.md)

@@ -10,7 +10,7 @@ import msgspec
 from efface.api import limits
 from efface.api import requests as r
 from efface.api import schemas as s
-from efface.base.aliases import alias_digest, contact_in
+from efface.base.aliases import contact_in, stored_digests
 from efface.base.digests import unpack
 from efface.base.errors import Refused, Unavailable
 from efface.base.hidden_records import hidden_key
@@ -28,7 +28,7 @@ from efface.server.front import not_found
 from efface.server.naming import several_people
 from efface.server.noting import WRITE_WAIT_S
 from efface.server.previewing import TARGETS_A_STEP
-from efface.shard.matching import CountRecordsOf, MatchSubjects
+from efface.shard.matching import CountRecordsOf, Found, MatchSubjects
 from efface.shard.routing import MOVED_S, ask_primary
 from efface.shard.writes.aliases import SetAliases
 
@@ -44,6 +44,23 @@ class _Matched:
     subjects: dict[bytes, dict[bytes, str]] = field(default_factory=dict)  # by tenant, as in `matching.Found`
     owners: dict[tuple[bytes, int], set[bytes]] = field(default_factory=dict)  # by tenant and requested id
     near: set[bytes] = field(default_factory=set)
+    erased: dict[bytes, tuple[bytes, str]] = field(default_factory=dict)  # as in `matching.Matched`
+    dotless: dict[bytes, int] = field(default_factory=dict)  # by subject, the requested id that may be her capitals
+
+    def add(self, tenant: bytes, found: Found) -> None:
+        for digest, name in found.subjects.items():
+            its = self.subjects.setdefault(tenant, {})
+            its[digest] = its.get(digest) or name
+        for place, owners in found.owners.items():
+            self.owners.setdefault((tenant, place), set()).update(owners)
+        self.near.update(found.near)
+        self.dotless |= {digest: place for place, its in found.dotless.items() for digest in its}
+
+    def check_capitals(self) -> None:
+        """`I` is folded to `i`, but is the capital of the dotless i too. So it could take the wrong person."""
+        if unnamed := set(self.dotless).difference(*self.subjects.values()):
+            problem = f"`subjects[{min(map(self.dotless.__getitem__, unnamed))}]` may be the capitals of an address"
+            raise Refused(400, "bad_address", f"{problem} that is stored with a dotless i; give it in lower case")
 
     @property
     def is_ambiguous(self) -> bool:
@@ -62,7 +79,7 @@ class Requests(Erasing):
         self.names.spelling(key := self.tenant_key(tenant), request.subject)  # it may refuse
         known = await self.ensure_tenant(key, self.sealer.seal_name(tenant), 0)
         subject, name = self.names.digest(key, "subject", request.subject), self.names.spelling(key, request.subject)
-        aliases = b"".join(sorted({alias_digest(self.digests, key, alias) for alias in request.aliases}))
+        aliases = stored_digests(self.digests, key, request.aliases)
         deadline_s = now_s() + MOVED_S
         while not known.gone:
             if (shard := known.writer_of(hidden_key(subject))) is not None:
@@ -118,6 +135,8 @@ class Requests(Erasing):
         if matched.is_ambiguous:
             problem = "several subjects of one tenant have this alias; name the right one, with her tenant"
             raise r.Ambiguous(problem, self._shown(matched))
+        if request.type == "erasure" and matched.subjects and matched.erased:
+            await self._add_unfinished_erasures(matched)
         async for names in paced({name for its in matched.subjects.values() for name in its.values()}, NAMES_A_STEP):
             _check_id(request.id, filter(None, names))
         matches = {key: b"".join(sorted(its)) for key, its in sorted(matched.subjects.items())}
@@ -125,6 +144,15 @@ class Requests(Erasing):
         opened = opening(matches, *counts, self._may_have_missed(keys))
         erasures = await self._erasures(opened, matched, request.subjects) if opened.kind == "erasure" else []
         await self.decide(opened, *erasures)
+
+    async def _add_unfinished_erasures(self, matched: _Matched) -> None:
+        """A request is not complete before those are. Alone they are no match, since it would block nobody."""
+        states = await self.ask_coordinator(GetStates(self.state.position, None, list(matched.erased)))
+        for (digest, (key, name)), (state, _) in zip(matched.erased.items(), states, strict=True):
+            if state != "complete" and self.living(key):
+                matched.subjects.setdefault(key, {})[digest] = name
+        if matched.count > limits.REQUEST_MATCHES:
+            raise _too_many()
 
     async def _keys_of(self, listed: list[str] | None) -> tuple[list[bytes] | None, int]:
         """Of the listed tenants that have held data, and how many have not."""
@@ -150,14 +178,11 @@ class Requests(Erasing):
             moved = {key for answer in answers for key in answer.moved}
             await self.follower.reach(max(answer.position for answer in answers))
             for answer in answers:
+                matched.erased |= answer.erased
                 async for some in paced(answer.found.items(), TARGETS_A_STEP):
-                    for key, found in ((key, found) for key, found in some if key not in moved and self.living(key)):
-                        for digest, name in found.subjects.items():
-                            its = matched.subjects.setdefault(key, {})
-                            its[digest] = its.get(digest) or name
-                        for place, owners in found.owners.items():
-                            matched.owners.setdefault((key, place), set()).update(owners)
-                        matched.near.update(found.near)
+                    for key, found in some:
+                        if key not in moved and self.living(key):
+                            matched.add(key, found)
             if any(sum(len(each.subjects) for each in one.found.values()) > limits.REQUEST_MATCHES for one in answers):
                 raise _too_many()  # that shard has stopped looking
             if moved and now_s() > deadline_s:
@@ -165,6 +190,7 @@ class Requests(Erasing):
             keys = sorted(moved)
         if matched.count > limits.REQUEST_MATCHES:
             raise _too_many()
+        matched.check_capitals()
         matched.near.difference_update(*matched.subjects.values())
         return matched
 

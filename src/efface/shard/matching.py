@@ -12,7 +12,7 @@ from efface.api.limits import REQUEST_MATCHES
 from efface.base import aliases
 from efface.base.errors import Unavailable
 from efface.base.near import forms_of, sought_forms
-from efface.base.spellings import fold
+from efface.base.spellings import fold, may_be_capitals_of, parts_between_capital_is
 from efface.base.tasks import paced
 from efface.engine.heads import DELETED, Keys, Rows, among, distinct
 from efface.engine.table_rows import NOT_ALIVE, RECORD
@@ -36,12 +36,14 @@ class Found(Struct, array_like=True):
     subjects: dict[bytes, str] = {}  # their ids by their digests. An id is empty if a loss has taken it
     owners: dict[int, list[bytes]] = {}  # by the place of a requested id, those of them whose alias it is
     near: list[bytes] = []
+    dotless: dict[int, list[bytes]] = {}  # by the place of a requested id, the subjects whose capitals it may be
 
 
 class Matched(Struct, array_like=True):
     position: int
     found: dict[bytes, Found] = {}  # by tenant. It stops once it has more subjects than a request may match
     moved: list[bytes] = []  # the tenants that it cannot answer for, since a range has changed its owner
+    erased: dict[bytes, tuple[bytes, str]] = {}  # the tenant and id of each that is erased already, by her digest
 
 
 class MatchSubjects(calls.ToShard[Matched]):
@@ -63,6 +65,7 @@ class _Sought:
 
     def __init__(self, name: str) -> None:
         self.by_match = {"exact": name, "email": fold(name)}
+        self.has_capital_i = bool(parts_between_capital_is(name))
         self.alias, self.forms = aliases.spelling(name), sorted(sought_forms(name))
         whole, shorter, _ = forms_of(name)
         self.untagged = sorted({*whole, *shorter})  # a near id has a tag unless it is one of these
@@ -76,18 +79,20 @@ async def match_subjects(replica: Replica, view_when_ready: GetView, call: Match
     async for keys in paced(list(state.tenants) if call.tenants is None else call.tenants, TENANTS_A_STEP):
         own += (key for key in keys if call.shard in state.tenants[key].shards)
     async for keys in paced(own, max(1, LOOKS_A_STEP // len(sought))):
+        unmatched: dict[bytes, tuple[bytes, str]] = {}
         for key in (key for key in keys if not state.tenants[key].gone and count <= REQUEST_MATCHES):
             try:
                 view = replica.view(key, at)
             except Unavailable:  # it may only be hiding for a large erasure
                 view = await view_when_ready(call.shard, key, call.position)
             if view:
-                look = partial(_look, view, sought, near_tags)
+                look = partial(_look, view, sought, near_tags, unmatched)
                 found = await (view.lasting(look) if _may_be_changing_aliases(view) else look())
-                if found.subjects or found.near:
+                if found.subjects or found.near or found.dotless:
                     answer.found[key], count = found, count + len(found.subjects)
             if state.tenants[key].flipped_at > call.ranges_at:
                 answer.moved.append(key)
+        answer.erased |= {digest: unmatched[digest] for digest in replica.context.door.erased_people(list(unmatched))}
     answer.position = state.position
     return answer
 
@@ -99,22 +104,41 @@ def _may_be_changing_aliases(view: View) -> bool:
     )
 
 
-async def _look(view: View, sought: list[_Sought], near_tags: list[bytes]) -> Found:
+async def _look(
+    view: View, sought: list[_Sought], near_tags: list[bytes], unmatched: dict[bytes, tuple[bytes, str]]
+) -> Found:
+    """It adds to `unmatched` the ids that may have a tombstone."""
     found, heads, digest_of = Found(), view.catalog.heads, view.context.env.digests.of
     state, has_near = view.context.state, view.has_any_near(near_tags)
     match, had_loss = state.tenants[view.tenant].subject_match, state.losses.latest_at
     for place, one in enumerate(sought):
         digest = digest_of(view.tenant, "subject", name := one.by_match[match])
-        if (heads.knows(digest) and len(living_rows(view, digest))) or (had_loss and view.lost_versions(digest)):
+        is_named = (heads.knows(digest) and len(living_rows(view, digest))) or _is_namesake(view, digest)
+        if is_named or (had_loss and view.lost_versions(digest)):
             found.subjects[digest] = name
+        elif state.tenants[view.tenant].erased_at:
+            unmatched[digest] = view.tenant, name
         if (index := view.catalog.alias_owners) and index.of(alias := digest_of(view.tenant, "alias", one.alias)):
             named = dict(islice(alias_owners(view, alias), REQUEST_MATCHES + 1))
             found.owners[place], found.subjects = list(named), named | found.subjects
+        if index and one.has_capital_i:
+            dotted = aliases.dotted_digest(view.context.env.digests, view.tenant, one.alias)
+            if owners := [owner for owner, _ in islice(alias_owners(view, dotted), REQUEST_MATCHES)]:
+                found.dotless[place] = owners
         others = one.untagged if one.untagged != [name] else ()
         if has_near or (others and any(heads.knows(digest_of(view.tenant, "subject", form)) for form in others)):
             near = await near_ids(view, calls.Question(digest, one.forms), {})
             found.near += (digest_of(view.tenant, "subject", each) for each in near)
+            for each in near if one.has_capital_i and match != "exact" else ():
+                if may_be_capitals_of(one.by_match["exact"], each):
+                    found.dotless.setdefault(place, []).append(digest_of(view.tenant, "subject", each))
     return found
+
+
+def _is_namesake(view: View, subject: bytes) -> bool:
+    """Her erasure takes an artifact that has her in its id, even if it was rebuilt from others' records alone."""
+    named = view.named_after(subject)
+    return bool(named) and any(map(view.catalog.has_future, named)) and not view.context.door.erased_people([subject])
 
 
 def living_rows(view: View, subjects: bytes) -> Rows:

@@ -78,8 +78,8 @@ async def read_data(view: View, call: ReadData) -> Data:
 
 
 async def _artifacts(view: View, call: ReadData) -> set[bytes]:
-    """The first that are left. Each artifact that names a subject descends from her hidden record."""
-    catalog, reached, first = view.catalog, set[bytes](), list[bytes]()
+    """The first that are left. One that has her in its id may have been rebuilt from others' records alone."""
+    catalog, reached, first = view.catalog, set(view.named_after(call.subjects)), list[bytes]()
     if not catalog.artifact_keys:
         return set()
     numbers = catalog.heads.numbers_at(living_rows(view, call.subjects))
