@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
+from efface.base.tasks import now_s
+from efface.cluster.control.absences import KEY_LEASE_S
 from tests.set_up import need
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
@@ -69,6 +71,7 @@ async def test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_
     await shop.store(record("r1", "text", who="ada"))
     await shop.spread(2)
     shop.lose("n3") if is_off else shop.world.machines["n3"].kill()
+    lapses_s = now_s() + KEY_LEASE_S
     (await shop.admit()).start()
     await reach("n4 to start", lambda: etcd.state.size == 4)
     with pytest.raises(Unavailable, match="n3 does not answer"):
@@ -81,10 +84,11 @@ async def test_a_fifth_node_waits_until_a_dead_one_is_removed_and_keys_can_then_
     await shop.ask("put_settings", {"evict_after_s": 15})
     await asyncio.sleep(30)
     shop.lose("n2")
-    status = await shop.status_after(180, await shop.erase("ada"))
+    status = await shop.status_after(lapses_s - 1 - now_s(), erasure := await shop.erase("ada"))
     assert [one.name for one in status.waiting_on] == ["n3"]
     for node in map(etcd.state.nodes.get, ["n2", "n3"]):
         assert node.revoked_at and etcd.state.is_destroyed(node.secret)
+    assert (await shop.status_after(30, erasure)).state == "complete"
 
 
 async def signers(shop, erasure):

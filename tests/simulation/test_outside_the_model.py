@@ -8,6 +8,7 @@ import pytest
 from efface.base.errors import Unavailable
 from efface.base.tasks import insist
 from tests.simulation.scenarios import TENANT, scenario, write
+from tests.simulation.scripted import waiting_for_operator
 
 
 async def tenant_apart_from(clients, nodes):
@@ -22,6 +23,7 @@ async def tenant_apart_from(clients, nodes):
     pytest.fail("every new tenant was put on those nodes")
 
 
+@waiting_for_operator()
 @scenario(nodes=9, shards=3, evict_after_s=5.0)
 async def test_a_shard_with_no_replica_up_holds_up_only_its_own_tenants(clients):
     world, state = clients.world, clients.world.etcd.state
