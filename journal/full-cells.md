@@ -1,5 +1,23 @@
 # Full cells, on one machine and on several
 
+**A cell of 100 million chunks is valid on one machine. No round on separate machines of four cores was valid, so the run of 2 billion was not bought.**
+No round leaked or lost anything. All used [`benchmarks/large_run`](../docs/internals/large-run.md), with TLS, MinIO and `index_memory_mb=1`. Each row is one round.
+
+## On one machine
+
+Three nodes shared 32 fast cores at 96fb5712, with 8 dimensions, 3,333 tenants, 2,000 searches a second, 533 erasures, and `efface chaos` beside them.
+Light other work ran too. The load took 761 s, and the summaries 101 more.
+
+| Round | Worst p99, ms | `blocked` p99, ms | A search, ms of CPU | Last certificate, s | Valid |
+| --- | --- | --- | --- | --- | --- |
+| Plain | 30 | 62 | 2.2 | 86 | yes |
+| Plain | 32 | 66 | 2.1 | 82 | yes |
+| Plain | 36 | 67 | 2.2 | 81 | yes |
+| A node is killed, and is ready after 51 s | 1,227 | 97 | | 108 | no |
+
+Small trials had promised under a millisecond. A node has 12,400 files, a process kept 2,500 open, and each other one sent its search to a thread
+([the cure](fewer-reads.md)). In the last round the generator could use a node that was still loading, which may be the whole cause.
+
 ## The questions for separate machines
 
 One machine cannot answer these. Its three nodes share a page cache that holds all their files, their links are loopback, and its disk has no
@@ -14,3 +32,63 @@ Each cluster has one more machine for its load, its judge and its bucket.
 
 Machines of four cores could not carry the largest tenant (below). That left one more question: can six of eight cores, whose memory also
 holds their files?
+
+## What they showed
+
+The machines were virtual, with processors half as fast as the one above, and round trips of 2 to 6 ms through tunnels on their own cores.
+**Their hosts took between none and half of a machine's cores, changing by the minute.** "Stolen" is the most that one server lost, as a mean over 40 s.
+`efface chaos` did not run: it needs eight shards, and these cells have six. The data was loaded by 96fb5712.
+
+### Many tenants: 100 million chunks, 1,500 searches a second, three machines of four cores
+
+| Build | Worst p99, ms | `blocked` p99, ms | A search, ms of CPU | Disk reads a search | Stolen |
+| --- | --- | --- | --- | --- | --- |
+| de64ac53 | 135 | 97 | 1.8 | 23 | 0.4 |
+| 2446c54d, just after all three had started | 73 | 112 | | 21 | 0.5 |
+| 2446c54d | 100 | 147 | 1.4 | 23 | 0.4 |
+| The same, while one node is killed and takes 73 s to be ready | 67 | 75 | 1.1 | 21 | 0.1 |
+| 2446c54d | 53 | 93 | 1.4 | 21 | 0.2 |
+| Shortly after 12211b96, and soon after a start | 65 | 102 | 1.9 | 17 | 0.9 |
+| The same | 238 | 145 | 2.1 | 14 | 1.0 |
+| The same | 273 | 146 | 2.0 | | not read |
+
+Only the last had failed searches, 0.03%. The p50 was 15 to 22 ms, of which a batch's wait and the links are most. The slow seconds came in two ways:
+
+- **With the verification.** In the first round, nearly every second of it had a p99 over 50 ms. It reads through the page cache, which is a quarter of the data here.
+  Its read-ahead has since been cut (b59cecf9), which no round here tried.
+- **Singly, at no phase.** We sampled the serving processes: they had no major faults, and hardly waited in the kernel. We suspect the hosts, and could not prove it.
+
+**The last build was worse in two rounds of three.** More was stolen then, so this does not show whether the build or the hosts did it.
+
+A start took 67 to 89 s on these cores, [with frames as columns](columns-at-a-start.md), against a limit of 60. For a minute after it the stores use most of the machine.
+
+### The largest tenant: 200 million chunks on 12 shards, six machines
+
+| Cores; searches a second | Served | Worst p99, ms | A search, ms of CPU | Disk reads a search | Stolen |
+| --- | --- | --- | --- | --- | --- |
+| 4; 3,000 | 44% | 2,390 | 6.6 | about 135 | 0.5 |
+| 4; 750 | 98% | 2,438 | 8.7 | about 110 | 2.0 |
+
+Both are of 503e0cb5. Among 200 million vectors of 8 dimensions, a code's error is larger than the distance between neighbours, so a search must read
+five times the rows that it does in a small tenant. That is a fault of the stand-in data. Finer codes for it [were built](fewer-reads.md), and left out
+since no real model is so narrow. With 12 dimensions, a replay read 41 rows on a node for 67.
+
+The nightly job posted one summary at a time, and would have taken 25 minutes for this tenant. With up to sixteen in a call, it made 620 a second for 167.
+
+### 384 dimensions: 8 million chunks, 16.6 GB on 5.5 GB of memory, 1,500 searches a second
+
+| Build | Worst p99, ms | Failed | A search, ms of CPU | Stolen |
+| --- | --- | --- | --- | --- |
+| 96fb5712 | 2,163; 2,185 | 13%; 18% | 2.4; 2.0 | not read; 2.0 |
+| The same, with more connections | 357 | 0.06% | 2.3 | not read |
+| de64ac53, just after a start | 182 | none to speak of | | 2.0 |
+
+The first row was mostly the generator's fault. It had 37 connections, so a mean of 25 ms closed its loop, and searches timed out in its own queue.
+A direct read costs 27 µs of CPU in these machines' kernel, and a search made 25 to 30. **That alone is the goal of 0.7 ms.**
+
+## What a run of 2 billion chunks would meet
+
+- A cell loads in 30 to 38 minutes on four cores, and its summaries take 10 more.
+- MinIO used two thirds of a core for two loading cells, so twenty need all of a machine of eight. It kept deleted objects for five minutes, and held 3.1 GB after a third
+  of the load. The script now has it drop them after 10 s.
+- With 60 machines, some would always be losing cores to their hosts, and a tenth of all searches need six particular ones.

@@ -1,6 +1,6 @@
 # Preparing the run of 2 billion chunks
 
-**The run has not been made, and no round on a machine's full share has been valid.** [docs/large-run.md](../docs/internals/large-run.md) describes the script.
+**When this was written, no round on a machine's full share had been valid.** [Later cells](full-cells.md) have their own entry. [docs/large-run.md](../docs/internals/large-run.md) describes the script.
 All figures are single runs on AMD EPYC virtual machines. Those with 133 million chunks are from a quiet one with 32 cores.
 
 ## One server's share
