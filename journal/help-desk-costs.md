@@ -79,9 +79,12 @@ A log of the balancer's decisions showed two ways to the second row.
 
 ## The burst
 
-A purge of many slices now keeps small key files in the manifest, and so spares a write, two syncs, a rename and a deletion for each. One file for many slices was the
+We tried keeping small key files in the manifest during a purge of many slices. That spares a write, two syncs, a rename and a deletion for each. One file for many slices was the
 other way, but would have needed its own collection. The manifest is rewritten by every change, so they may take only 1 MiB of it. The gain was not timed. Each file
 had cost [2 to 3.5 ms](write-cuts.md#at-the-help-desks-full-size).
+
+**It was taken out again,** since deleting snapshots then [no longer always made room](bugs/inline_keys_kept_bundle_full.md), and no promise is traded for speed.
+The run below still had it, and its coordinator took 11 CPU-s where an earlier run's took 30. The code is `experiments/inline_key_files.patch`.
 
 ## At full size
 

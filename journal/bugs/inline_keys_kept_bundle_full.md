@@ -5,7 +5,9 @@ snapshot that showed them freed none of their 14,000 bytes, and no erasure was a
 
 **Cause.** A full place is freed by deletions alone, and those spared every manifest that the head lists.
 
-**Fix.** Once no snapshot is kept, the manifests go too. The head then lists missing ones until the shards are thinned, as it
+**Tried.** Once no snapshot is kept, the manifests go too. The head then lists missing ones until the shards are thinned, as it
 already did with key files.
 
-**Left.** While any snapshot is kept, such key files stay until their manifest can be written again. That is at most 2 MiB a shard.
+But while any snapshot was kept, up to 2 MiB a shard stayed.
+
+**Fix.** Key files are files of their own again.

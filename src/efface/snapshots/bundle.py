@@ -75,13 +75,12 @@ class KeyFile(Struct, array_like=True, frozen=True):
         return list(zip(self.views, [*(view.since - 1 for view in self.views[1:]), LAST], strict=False))
 
 
-class KeyFileRef(Struct, array_like=True, frozen=True, omit_defaults=True):
+class KeyFileRef(Struct, array_like=True, frozen=True):
     name: str
     key: bytes
     views_since: list[int]
     items: int
     content: list[str] = []  # the objects of the slice's folder that it uses, by the last part of their names
-    inline: bytes = b""  # the key file, sealed, if it lies here and is no object of its own
 
 
 Manifest = dict[bytes, KeyFileRef]  # one shard's slices, by tenant
@@ -198,15 +197,11 @@ async def write_manifest(bundle: ObjectStore, turn: Turn, manifest: Manifest) ->
 
 
 async def read_key_file(bundle: ObjectStore, ref: KeyFileRef) -> KeyFile:
-    return unseal(ref.key, ref.name, ref.inline, KeyFile) if ref.inline else await _read(bundle, ref, KeyFile)
+    return await _read(bundle, ref, KeyFile)
 
 
 async def write(bundle: ObjectStore, ref: ManifestRef | KeyFileRef, record: object) -> None:
-    await write_sealed(bundle, ref, seal(ref.key, ref.name, record))
-
-
-async def write_sealed(bundle: ObjectStore, ref: ManifestRef | KeyFileRef, sealed: bytes) -> None:
-    await bundle.put(ref.name, twice(sealed))
+    await bundle.put(ref.name, twice(seal(ref.key, ref.name, record)))
 
 
 async def has_both_copies(bundle: ObjectStore, ref: ManifestRef | KeyFileRef) -> bool:

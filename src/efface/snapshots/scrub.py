@@ -28,8 +28,7 @@ async def scrub(
     for tenant in sorted(tenant for tenant in section.slices if tenant >= start.tenant):
         first = start.file if tenant == start.tenant else 0
         keys = await section.key_file(tenant)
-        ref = section.slices.get(tenant)
-        if not first and ref and not ref.inline and not await has_both_copies(site.bundle, ref):
+        if not first and (ref := section.slices.get(tenant)) and not await has_both_copies(site.bundle, ref):
             await section.stage(tenant, keys, keys)
         for at, file in enumerate(keys.files[first:], first):
             if only_zeroed and (not file.plain or file.tree.held().all()):

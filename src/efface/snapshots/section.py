@@ -8,10 +8,10 @@ import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import replace
 
-from msgspec import Struct, structs
+from msgspec import Struct
 
 from efface.bundle.copies import Damaged
-from efface.bundle.sealing import new_key, seal
+from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import Full, own_names
 from efface.cluster.control.commands import Loss
 from efface.snapshots.archive import Change
@@ -27,15 +27,10 @@ from efface.snapshots.bundle import (
     last_part,
     read_key_file,
     read_manifest,
+    write,
     write_manifest,
-    write_sealed,
 )
 from efface.snapshots.sites import Site, for_each
-
-# A key file costs a write and two syncs, however small it is. So a purge of many slices puts the small ones into the
-# manifest. Every later change rewrites that, hence the limit on them all. See journal/help-desk-costs.md.
-LEAST_SLICES_TO_INLINE = 16
-INLINE_BYTES, ALL_INLINE_BYTES = 4 << 10, 1 << 20
 
 
 class Ticket(Struct, array_like=True, frozen=True):
@@ -62,7 +57,6 @@ class Section:
         self.losses: list[Loss] = []
         self.items_saved = 0
         self.renews_manifest = False  # even if nothing in it has changed
-        self._inline_room = 0
         self._written_keys: list[str] = []
         self._dropped_keys: list[str] = []
         self._dropped_content: list[str] = []
@@ -82,10 +76,6 @@ class Section:
         part = f"shard-{ticket.shard}"
         content, bundle = await site.content.claim_part(part), await site.bundle.claim_part(part)
         return await cls.read(replace(site, content=content, bundle=bundle), ticket)
-
-    def expect_changes(self, slices: int) -> None:
-        if slices >= LEAST_SLICES_TO_INLINE:
-            self._inline_room = ALL_INLINE_BYTES - sum(len(ref.inline) for ref in self.slices.values())
 
     async def finish(self) -> Change:
         ref = self._ticket.manifest
@@ -132,22 +122,14 @@ class Section:
             since, items = [view.since for view in after.views], sum(file.items for file in after.files)
             content = list(map(last_part, after.objects))
             ref = KeyFileRef(self.turn.new_name("keys"), new_key(), since, items, content)
-            self.slices[tenant] = await self._store(ref, after, replaced)
+            await write(self.site.bundle, ref, after)
+            self._written_keys.append(ref.name)
+            self.slices[tenant] = ref
         elif replaced:
             del self.slices[tenant]
-        if replaced and not replaced.inline:
+        if replaced:
             self._dropped_keys.append(replaced.name)
         self._dropped_content += sorted(set(before.objects).difference(after.objects))
-
-    async def _store(self, ref: KeyFileRef, keys: KeyFile, replaced: KeyFileRef | None) -> KeyFileRef:
-        sealed = seal(ref.key, ref.name, keys)
-        self._inline_room += len(replaced.inline) if replaced else 0
-        if len(sealed) <= min(INLINE_BYTES, self._inline_room):
-            self._inline_room -= len(sealed)
-            return structs.replace(ref, inline=sealed)
-        await write_sealed(self.site.bundle, ref, sealed)
-        self._written_keys.append(ref.name)
-        return ref
 
     async def drop_strays(self, tenant: bytes, kept: Iterable[str]) -> None:
         """Drops all other files in the slice's folder, such as those of a writer that crashed."""
@@ -159,6 +141,5 @@ class Section:
         await self.drop_strays(tenant, ())
         if (ref := self.slices.pop(tenant, None)) is None:
             return 0
-        if not ref.inline:
-            self._dropped_keys.append(ref.name)
+        self._dropped_keys.append(ref.name)
         return ref.items

@@ -6,7 +6,7 @@ No writer can be shut out then, so this deletes only what no head can ever need 
 - Those of the head's own turn too, if this node has closed that turn at this very head, with no write of it on its way.
 - Content that no kept snapshot shows. Only a snapshot writes content, none ran during the look, and a later one reuses
   only the files of one that is kept.
-- The key files of slices that no kept snapshot shows. If none is kept, the manifests too, since they hold small ones.
+- The key files of slices that no kept snapshot shows.
 
 The head may go on listing some of these until its shards are thinned, for which there is now room.
 """
@@ -60,9 +60,7 @@ class Shedding:
         catalog = head.catalog(await self._secret())  # which fails once a restored cluster has taken it over
         if catalog.version < version or catalog.archive != snapshots.archive or catalog.slices:
             return
-        needed, unshown = set[str](), {*keys, *manifests}
-        if kept:
-            needed, unshown = await _sort_out(site, catalog, kept, snapshots.outdated_through)
+        needed, unshown = await _sort_out(site, catalog, kept, snapshots.outdated_through) if kept else (set(), {*keys})
         needed.update(ref.name for ref in catalog.manifests.values())
         await self._follower.propose()
         if self._situation() != began:

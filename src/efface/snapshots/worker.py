@@ -240,7 +240,6 @@ class SnapshotWorker:
                     damage.append(f"{failure}, and is given up once a new snapshot does without it")
 
         await for_each(held, reach)  # first, since any of them may have to wait for another shard
-        section.expect_changes(len(erased))
         await section.for_each(call.targets, purge_slice)
         return calls.Purged(section.losses, await section.finish(), +removed, min(damage, default=""))
 
