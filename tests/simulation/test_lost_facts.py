@@ -19,16 +19,18 @@ from tests.set_up import need
 from tests.simulation import restoring
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundling import Backup
-from tests.simulation.folders import refusal_of, restore_folders
+from tests.simulation.folders import but, only, refusal_of, restore_folders
+from tests.simulation.mirror_faults import place_away, unsettled
 from tests.simulation.plain import record
-from tests.simulation.scripted import Tenant, reach, simulated, within
+from tests.simulation.scripted import PATIENCE_S, Tenant, reach, simulated, within
 from tests.simulation.test_after_give_ups import lose_and_give_up
-from tests.simulation.test_facts import fill_a_sheet, is_named, restored, sheets_of
+from tests.simulation.test_facts import checkpoint, fill_a_sheet, is_named, restored, sheets_of
 from tests.simulation.test_following import deletion, note
 from tests.simulation.test_markers import KEEP_S, forgotten
 from tests.simulation.test_replaced_clusters import snapshots_away
+from tests.simulation.test_signed_binders import binder_in
 
-BINDER = binder_of(0)
+BINDER, MIRROR = binder_of(0), "/mirror"
 HARMS = [(what, how) for what in ("sheet", "binder", "all") for how in ("lost", "damaged")]
 
 
@@ -179,6 +181,34 @@ async def test_old_folders_need_the_operators_word_if_the_facts_of_a_forgotten_r
         del shop.bundle.objects[name]
     await asyncio.sleep(TIDY_S + 5)
     assert "has lost facts" in await refusal_of(shop, backup)
+
+
+@pytest.mark.parametrize("folders", ["later", "one later", "earlier"])
+@pytest.mark.parametrize("alone", [False, True], ids=["both had the deletion", "the mirror alone had it"])
+@simulated(deleted_keep_s=KEEP_S, bundle_mirrors=MIRROR)
+async def test_only_earlier_folders_need_a_word_for_a_term_that_began_without_the_mirror(shop, alone, folders):
+    world = shop.world
+    await world.until(lambda: unsettled(world), PATIENCE_S)
+    await shop.store(record("a", "secret"), record("b", "text"))
+    await checkpoint(shop)
+    earlier = Backup(world)
+    with contextlib.ExitStack() as stack:
+        if alone:
+            stack.enter_context(place_away(world, shop.bundle.place))
+        await shop.store(deletion("a"))
+        need(await forgotten(shop, "a"), "the marker to go")
+        world.stores[MIRROR].objects = {}
+        (machine := world.machines[shop.shards[0].primary]).kill()
+    with place_away(world, MIRROR):
+        machine.start()
+        await reach("the gap to be filled", lambda: binder_in(shop).lacks_forgotten)
+    await world.until(lambda: unsettled(world), 2 * PATIENCE_S)
+    later, node = Backup(world), shop.shards[0].primary
+    if folders == "earlier":
+        assert "has lost facts" in await refusal_of(shop, earlier)
+    else:
+        await restore_folders(shop, *([later] if folders == "later" else [only(later, node), but(earlier, node)]))
+        assert await shop.text("b") == "text" and not await shop.found("secret")
 
 
 @pytest.mark.parametrize("deleted", ["before the loss", "after it"])

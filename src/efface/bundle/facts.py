@@ -115,6 +115,7 @@ class Binder(Struct, array_like=True, frozen=True):
     entry_keys: dict[bytes, bytes] = {}  # the private halves, by the public ones
     folded: tuple[int, int, int] = (0, 0, 0)  # it has the entries through this generation, term and number
     folded_by: bytes = b""  # the signer then. Later entries are under that key, or a later one
+    forgotten_by: int = 0  # a position by which all that `lacks_forgotten` is of had gone. 0 if that is not known
 
     @property
     def commit(self) -> Commit:
@@ -134,7 +135,7 @@ class Binder(Struct, array_like=True, frozen=True):
     def substance(self) -> tuple[object, ...]:
         """An old copy that differs in this must not pass for the latest."""
         listed = self.recent, self.sheets, self.carbons, self.entry_keys
-        return *listed, self.has_gap, self.lacks_forgotten, self.builds_on, self.commit
+        return *listed, self.has_gap, self.lacks_forgotten, self.forgotten_by, self.builds_on, self.commit
 
     @property
     def keys(self) -> set[bytes]:

@@ -169,7 +169,7 @@ async def _check(source: Source) -> None:
         raise Stop(Exit.FAILED, f"a restore is refused: {abandoned}")
     if findings.losses:
         raise Stop(Exit.FAILED, "the snapshot is damaged; a restore would load all the rest")
-    if doubt := await restoring.doubt_of(source, found.remains):
+    if doubt := await restoring.doubt_of(source, found):
         say(f"A restore needs {doubts.WORD}: {doubt}.")
     elif caveat := restoring.caveat_of(found):
         say(f"Certificates would say that the restore could not be checked: {caveat}.")

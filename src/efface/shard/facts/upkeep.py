@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from efface.base.duties import keep_up
 from efface.base.items import Head, Item, Kind
 from efface.base.tasks import every, insist
-from efface.bundle.facts import Did, Fact
+from efface.bundle.facts import Binder, Did, Fact
 from efface.engine.catalog import FORGOTTEN_KEY, TERM_SHIFT
 from efface.engine.heads import DELETED, keys_in
 from efface.engine.slice import Slice
@@ -88,11 +88,20 @@ async def _fill_gap(primary: Primary) -> None:
     sheets, gaps = primary.facts.sheets, primary.facts.sheets.gaps
     for tenant in primary.replica.tenants():
         await _save_again(primary, tenant)
-    if has_forgotten := any(watermark_of(slice_, FORGOTTEN_KEY) for slice_ in primary.replica.slices()):
+    position = 0
+    if any(watermark_of(slice_, FORGOTTEN_KEY) for slice_ in primary.replica.slices()):
         await _forget_again(primary)
-    await primary.facts.binding.change(
-        lambda old: replace(old, has_gap=sheets.gaps > gaps, lacks_forgotten=old.lacks_forgotten or has_forgotten)
-    )
+        await primary.committed()
+        position = await primary.propose()  # a trusted replica whose node has this entry has dropped those markers
+
+    def filled(binder: Binder) -> Binder:
+        """Slices that have gone back since an earlier gap may not show what that was of, so its position stays."""
+        went_back_at = primary.state.losses.went_back_at(primary.replica.number)
+        if position and not (binder.lacks_forgotten and binder.forgotten_by < went_back_at):
+            binder = replace(binder, lacks_forgotten=True, forgotten_by=position)
+        return replace(binder, has_gap=sheets.gaps > gaps)
+
+    await primary.facts.binding.change(filled)
 
 
 async def _forget_again(primary: Primary) -> None:

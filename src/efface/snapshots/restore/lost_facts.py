@@ -1,18 +1,21 @@
 """Whether the bundle still has every deletion and first subject that it was given (bundle/facts.py)."""
 
+from collections.abc import Sequence
+
 from efface.base.tasks import paced, together
 from efface.bundle.entries import unfolded
 from efface.bundle.facts import PARALLEL, Binder, binder_of, count_of, open_count, read_binder, sheet_of
 from efface.bundle.recovery_log.reading import shard_entries
 from efface.bundle.sheets import open_sheet
 from efface.bundle.tail import Bundle
+from efface.snapshots.folders.copies import Copy
 from efface.snapshots.restore.remains import Remains
 
 
-async def doubt_of_facts(remains: Remains, has_folders: bool) -> str:
-    """A marker is forgotten only once every snapshot has its deletion. So only old folders can need those facts."""
+async def doubt_of_facts(remains: Remains, copies: Sequence[Copy] | None) -> str:
+    """`copies` are those in the folders, or None if the restore is from a snapshot alone."""
     for shard in remains.state.bundle.binders:
-        if lack := await _lack(remains.places, shard, has_folders):
+        if lack := await _lack(remains.places, shard, copies):
             return (
                 f"{remains.log.store.place} has lost facts of shard {shard} ({lack}), so deleted records may come"
                 " back, and an erasure may miss a record that is written again"
@@ -20,7 +23,7 @@ async def doubt_of_facts(remains: Remains, has_folders: bool) -> str:
     return ""
 
 
-async def _lack(places: list[Bundle], shard: int, needs_forgotten: bool) -> str:
+async def _lack(places: list[Bundle], shard: int, copies: Sequence[Copy] | None) -> str:
     bundle, lost = places[0], set[bytes]()
 
     async def read() -> Binder | None:
@@ -43,4 +46,16 @@ async def _lack(places: list[Bundle], shard: int, needs_forgotten: bool) -> str:
         return "its recovery log lacks an entry, or has a damaged one"
     if lost := lost.intersection(binder.sheets):
         return f"{sheet_of(shard, min(lost))} is missing or damaged"
-    return "its nodes had not saved all again" if binder.has_gap or (needs_forgotten and binder.lacks_forgotten) else ""
+    if binder.has_gap:
+        return "its nodes had not saved all again"
+    # A marker is forgotten only once every snapshot has its deletion. So only old folders can need those facts.
+    if binder.lacks_forgotten and copies is not None:
+        is_shown = any(_shows_forgotten(copy, binder.forgotten_by) for copy in copies if copy.shard == shard)
+        return "" if is_shown else "its nodes could not save all again, and no whole copy makes up for that"
+    return ""
+
+
+def _shows_forgotten(copy: Copy, position: int) -> bool:
+    """Whether it tells which records of older copies were forgotten by then (folders/lives.py)."""
+    state = copy.state
+    return copy.testifies and state.losses.went_back_at(copy.shard) < position <= state.position

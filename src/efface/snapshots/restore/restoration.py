@@ -174,14 +174,15 @@ def _gathering(found: Survey) -> Gathering | None:
     return Gathering(found.folders, found.remains, found.log, found.snapshot, found.unlogged)
 
 
-async def doubt_of(source: Source, remains: Remains) -> str:
+async def doubt_of(source: Source, found: Survey) -> str:
+    remains = found.remains
     is_destroyed = bool(source.folders and BUNDLE in source.folders.without)
     return (
         doubts.of_abandonment(remains, source.abandonments)
         or await doubts.of_bundle(remains, is_destroyed and not (remains.tail and remains.tail.home))
         or doubts.of_recovery_log(remains)
         or doubts.of_release(remains)
-        or await doubt_of_facts(remains, bool(source.folders))
+        or await doubt_of_facts(remains, found.folders.copies if found.folders else None)
     )
 
 
@@ -287,7 +288,8 @@ async def _shut_out(root: Path, source: Source, take_over: bool) -> tuple[Tail, 
     remains = found.remains
     await _require_replaceable(remains, source, take_over)
     await remains.require_current()
-    found = replace(_examined(source, found), doubt=await doubt_of(source, remains))
+    found = _examined(source, found)
+    found = replace(found, doubt=await doubt_of(source, found))
     if found.doubt and not source.is_trusted:
         raise ConfigError(f"{found.doubt}. Nothing was changed. {doubts.ASK}")
     root.mkdir(parents=True, exist_ok=True)
