@@ -35,10 +35,7 @@ ALLOWED = {
     | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense", "reembed", "put_aliases"},
     "erase": ANYONE | FOLLOWING | {"near", "erase", "create_request"},
     "worker": ANYONE | {"lease_jobs", "complete_jobs", "extend_leases", "fail_jobs", "backlogs"},
-    "audit": ANYONE
-    | FOLLOWING
-    | {"events", "audit", "proof_head", "proof_consistency", "backlogs", "get_retention"}
-    | CUSTODIANS,
+    "audit": ANYONE | FOLLOWING | {"events", "audit", "proof_head", "proof_consistency", "backlogs"} | CUSTODIANS,
     "metrics": OPEN | {"metrics"},
     "admin": {route.name for route in ROUTES},
 }
