@@ -27,4 +27,8 @@ ones first, it takes the forged one. In the simulation it then gave its status t
 **Fixed for a node that runs.** Its watch takes each entry before the bundle has it, so the same check cannot serve. Once a second the log process
 asks the voters where their logs end, and it believes etcd only for 5 s after it had all that a majority had (`cluster/control/freshness.py`).
 Otherwise it takes entries from its peers. The serving processes' freshness rounds would not do, since they show only what was announced.
-The test is `test_a_node_that_was_frozen_during_a_removal_takes_no_entry_from_the_removed_node`. So a removed node has at most 5 s more in which to do what it could as a member.
+The test is `test_a_node_that_was_frozen_during_a_removal_takes_no_entry_from_the_removed_node`.
+
+That left those 5 s, and the withdrawal came only 4 s after the removal, so the test passed by the luck of its timing. A longer wait alone would only have
+hidden that: a node can be frozen just before the withdrawal. Now a node believes no signature in etcd of one that it knows to be removed and without a vote,
+and the withdrawal waits 6 s, by when each fresh log has the removal. The same test also freezes the node a second before the withdrawal.

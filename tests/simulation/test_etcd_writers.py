@@ -12,6 +12,7 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Beyond
+from efface.cluster.control.doorkeeper import GRACE_S
 from efface.cluster.control.store import Tip
 from tests.set_up import need
 from tests.simulation.plain import record
@@ -64,13 +65,14 @@ async def test_a_token_that_a_removed_node_appends_to_an_outside_etcd_is_not_tak
     await shop.through("n1").erase("ada")
 
 
-async def forge_the_past_of_n5(shop, stop=None):
+async def forge_the_past_of_n5(shop, stop=None, after_s=0.0):
     """n5 is down while n4 is withdrawn, and n4 then signs the entry that n5 lacks first. Gives the tip before that."""
     world, etcd = shop.world, shop.world.etcd
     its_store = log_of(world, "n4")._store
     await shop.ask("remove_node", id="n4")
     node = etcd.state.nodes["n4"]
     await reach("n4 to be removed", lambda: etcd.state.is_destroyed(node.secret) and node.state == "removed")
+    await asyncio.sleep(after_s)
     tip = log_of(world, "n5").tip
     need("n4" not in etcd.state.admissions.withdrawn, "n5 to miss the withdrawal")
     (stop or world.machines["n5"].kill)()
@@ -104,9 +106,10 @@ async def test_a_node_that_missed_a_removal_and_reaches_no_peer_takes_no_token_f
         await ask_as(shop.clients, TOKEN, "cluster", node="n5")
 
 
+@pytest.mark.parametrize("after_s", [0, GRACE_S - 1])  # with the second, its log is still fresh when it thaws
 @simulated(nodes=5, **OUTSIDE_ETCD)
-async def test_a_node_that_was_frozen_during_a_removal_takes_no_entry_from_the_removed_node(shop):
-    await forge_the_past_of_n5(shop, shop.world.machines["n5"].freeze)
+async def test_a_node_that_was_frozen_during_a_removal_takes_no_entry_from_the_removed_node(shop, after_s):
+    await forge_the_past_of_n5(shop, shop.world.machines["n5"].freeze, after_s)
     for node in "n1", "n2", "n3":
         shop.world.machines[node].kill()
     shop.world.machines["n5"].thaw()

@@ -4,11 +4,14 @@ from efface.base.config.exposure import unencrypted
 from efface.base.net.rpc import Address
 from efface.base.tasks import every, now_s, together
 from efface.cluster.control import commands as c
+from efface.cluster.control import freshness
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.etcd.calls import Bar, SetControl
 
 STEP_S = 0.5
-GRACE_S = 4.0  # in which a removed node that is running hears of it, and wipes its replicas and its shares
+# In which a removed node that is running hears of it, and wipes its replicas and its shares. By its end, each log that
+# still counts as fresh has the removal too.
+GRACE_S = freshness.LASTS_S + 1.0
 TURN_S = 10.0  # how long a voter waits for each one before it to start its etcd again
 SHARED_KEY = (
     "the cluster's signing key is one that every node has held, so a removed node's folder can sign certificates"
@@ -60,10 +63,10 @@ class Doorkeeper:
             self._barred, self._unbarred_since_s = withdrawn, None
 
     def _is_done(self, name: str) -> bool:
-        state, node = self._state, self._state.nodes[name]
-        if node.state != "removed" or name in state.admissions.withdrawn:
+        state = self._state
+        if not state.has_left(name) or name in state.admissions.withdrawn:
             return False
-        return state.is_destroyed(node.secret) and name not in (*state.control, *state.former_control)
+        return state.is_destroyed(state.nodes[name].secret)
 
     def _warn(self) -> None:
         authority, notices = self._state.admissions.authority, self._env.notices

@@ -23,6 +23,11 @@ class Membership(Struct):
         """All nodes, in "a majority of all nodes". One that is away or revoked counts until it is removed."""
         return tuple(name for name, node in self.nodes.items() if node.started and not node.leaving)
 
+    def has_left(self, name: str) -> bool:
+        """Whether it is removed, and no vote of it can be needed any longer."""
+        is_removed = name in self.nodes and self.nodes[name].state == "removed"
+        return is_removed and name not in (*self.control, *self.former_control)
+
     @property
     def successors(self) -> dict[str, str]:
         """By each node that is to be replaced, the new one that has yet to start. Until then that can be called off."""

@@ -11,6 +11,7 @@ from efface.base.config.authority import is_signature
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.cluster.control import commands as c
+from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import ControlStore, Tip
 
 SIGNED_SINCE = 5  # the format of the first entries that were stored so
@@ -27,9 +28,11 @@ def split(value: bytes) -> tuple[bytes, bytes, bytes]:
 
 
 class SignedStore(ControlStore):
-    def __init__(self, env: Environment, store: ControlStore, is_log_old: Callable[[], bool]) -> None:
+    def __init__(
+        self, env: Environment, store: ControlStore, state: ClusterState, is_log_old: Callable[[], bool]
+    ) -> None:
         """`is_log_old` says that this node's own log has yet to begin signing, or admits no keys to check against."""
-        self._env, self._store, self._is_log_old = env, store, is_log_old
+        self._env, self._store, self._state, self._is_log_old = env, store, state, is_log_old
         self._key = Ed25519PrivateKey.from_private_bytes(env.config.node_signing_key)
         self._public_key = self._key.public_key().public_bytes_raw()
 
@@ -79,6 +82,8 @@ class SignedStore(ControlStore):
         return believed
 
     def _is_members(self, key: bytes) -> bool:
-        roll = self._env.net.roll
+        """A removed node with no vote counts as withdrawn, since even a fresh log may lack the last few seconds."""
+        roll, state = self._env.net.roll, self._state
         keys = roll.keys or {name: founder.public_key for name, founder in self._env.config.admissions.items()}
-        return key == self._public_key or any(key == keys[name] for name in keys.keys() - roll.withdrawn)
+        signers = [name for name in keys.keys() - roll.withdrawn if key == keys[name]]
+        return key == self._public_key or not all(map(state.has_left, signers))
