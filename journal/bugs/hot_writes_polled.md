@@ -7,6 +7,11 @@ fenced, and only then joined the writes that share a try. Those looked every 25 
 try could in turn be fenced by a first try, and every second round of a write began with a pause of up to 200 ms.
 
 **Fix.** A write waits for the try of its record that is under way, is woken when that ends, and goes with all that have waited. It waits for
-a first try for only a third of a second, since that may have gone to a silent node.
+a try for only a third of a second, since that may have gone to a silent node. Each try that is passed doubles that time, up to eight times,
+while the record stays contested, so that tries which are only slow do not keep fencing each other.
 
-**Tests.** `tests/client/test_contests.py`.
+**What the first fix got wrong.** It passed only first tries. A shared try at a node that answered nothing but probes held all later writes of
+its record until it timed out. The longer waits also showed an older fault: a late probe puts all nodes in doubt, and if the crowded node was
+heard first, it got the next write too. Such a write now waits up to a quarter of a second for the probe of a node that has room.
+
+**Tests.** `tests/client/test_contests.py`, `tests/client/test_hedging.py`.

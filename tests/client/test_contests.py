@@ -24,6 +24,7 @@ class FencingSession:
         self.stored, self.requests = list[int](), list[tuple[str, list[int]]]()
         self.writer, self.pauses, self.is_heard = Writer(self), 0, asyncio.Event()
         self.is_heard.set()
+        self.held = 1  # the request that waits until then
 
     async def pause(self, rounds: int, unless=None) -> None:
         self.pauses += not unless
@@ -32,7 +33,7 @@ class FencingSession:
     async def call(self, _method, _path, kind, body, **_):
         request = msgspec.json.decode(body)
         self.requests.append((request["seen"], numbers := [record["n"] for record in request["records"]]))
-        if len(self.requests) == 1:
+        if len(self.requests) == self.held:
             await self.is_heard.wait()
         await turns(20)
         if min(numbers) < 0:
@@ -75,6 +76,21 @@ async def test_a_first_try_that_gets_no_answer_holds_later_writes_up_only_briefl
     await asyncio.wait_for(asyncio.gather(*later), 30)
     assert session.stored == [1, 2] and not first.done()
     first.cancel()
+
+
+async def test_a_shared_try_that_gets_no_answer_is_passed_too_and_its_callers_hear_of_it_later():
+    session = FencingSession()
+    session.pause_s, session.held = 0.001, 2
+    session.is_heard.clear()
+    first, *shared = await session.start(range(3))
+    await first
+    while len(session.requests) < 2:
+        await turns(1)
+    await asyncio.wait_for(asyncio.gather(*await session.start([3, 4])), 30)
+    assert session.stored == [0, 3, 4] and session.requests[1][1] == [1, 2]
+    session.is_heard.set()
+    await asyncio.wait_for(asyncio.gather(*shared), 30)
+    assert session.stored == [0, 3, 4, 1, 2]
 
 
 async def test_dry_runs_of_one_record_go_apart():

@@ -229,3 +229,16 @@ async def test_a_node_that_answers_only_probes_cannot_take_all_the_turns_of_writ
         for write in writes:
             write.cancel()
         await asyncio.gather(*writes, return_exceptions=True)
+
+
+async def test_a_write_waits_for_the_probe_of_a_node_in_doubt_rather_than_join_a_crowd(node, monkeypatch):
+    monkeypatch.setattr(routing, "CROWDED_WAIT_S", 30)
+    scripted = [node(lambda _: problem(403)) for _ in range(2)]
+    async with AsyncClient(urls=[each.url for each in scripted], token="t") as client:
+        router, _ = client._session._routing()
+        (crowded, free), lookout = router.nodes, router._lookout
+        router.under_way["write"][crowded].update(range(routing.CROWDED))
+        for _ in range(4):
+            lookout.doubt(time.monotonic())
+            lookout.heard(crowded)
+            assert await router.choose(None, (), "write") is free

@@ -20,7 +20,9 @@ from efface.base.parts import in_parts
 from efface.client.tries import Try, id_of, with_nonce
 
 SHARED_BYTES = limits.MIB
-PAUSES_FOR_A_FIRST_TRY = 8  # a third of a second. It may have gone to a silent node
+# For how many pauses a try holds later ones up, since it may have gone to a silent node: at first a third of a second.
+# Each that is passed doubles that for its record, or tries that are only slow would keep fencing each other.
+LEAST_PAUSES, MOST_PAUSES = 8, 64
 
 
 @dataclass(eq=False)
@@ -28,7 +30,7 @@ class _Entrant:
     item: bytes
     last: Try | None = None  # once that has ended
     reply: Any = None  # with only this item's result. None if the try has failed, and the item must go by itself
-    is_first_try: bool = False
+    taken: list["_Entrant"] = field(default_factory=list)  # those that it sends for
     stirred: Future[None] = field(default_factory=Future)  # done once it has a reason to look again
 
 
@@ -36,15 +38,15 @@ class _Entrant:
 class _Contest:
     waiting: list[_Entrant] = field(default_factory=list)
     sender: _Entrant | None = None
-    taken: list[_Entrant] = field(default_factory=list)  # those that it sends for
+    patience: int = LEAST_PAUSES
 
     def leave(self, entrant: _Entrant, its_try: Try) -> None:
         """Wherever a signal has interrupted a sender, the others go on."""
-        answered = self.taken if self.sender is entrant else []
+        answered, entrant.taken = entrant.taken, []
         for each in answered:
             each.last = its_try
         if self.sender is entrant:
-            self.sender, self.taken = None, []
+            self.sender = None
         self.waiting = [each for each in self.waiting if each is not entrant]
         for each in (*answered, *self.waiting[: not self.sender]):
             if not each.stirred.done():
@@ -68,7 +70,7 @@ class Contests:
     @contextmanager
     def first_try(self, scope: bytes, item: bytes) -> Iterator[None]:
         """Around one that its caller sends alone."""
-        name, entrant, contest = _name(scope, item), _Entrant(item, is_first_try=True), _Contest()
+        name, entrant, contest = _name(scope, item), _Entrant(item), _Contest()
         try:
             with self._lock:
                 contest = self._open.setdefault(name, contest)
@@ -82,13 +84,15 @@ class Contests:
     ) -> tuple[Try, Any]:
         """One try, by this caller or another, and its reply. No earlier try of the item may be in doubt."""
         name, entrant = _name(scope, item), _Entrant(item)
-        contest, shared, pauses = _Contest(), Try(None), 0
+        contest, shared, ahead, pauses = _Contest(), Try(None), None, 0
         try:
             with self._lock:
                 (contest := self._open.setdefault(name, contest)).waiting.append(entrant)
             while entrant.last is None:
                 shared.seen = newest_seen()  # before any of its callers can have given up
-                if some := self._take(contest, entrant, pauses >= PAUSES_FOR_A_FIRST_TRY):
+                if contest.sender is not ahead:
+                    ahead, pauses = contest.sender, 0
+                if some := self._take(contest, entrant, pauses >= contest.patience):
                     shared.seen = with_nonce(shared.seen, [each.item for each in some])
                     await _send_for(some, shared, send)
                     return shared, entrant.reply
@@ -104,14 +108,15 @@ class Contests:
             if not (contest.waiting or contest.sender) and self._open.get(name) is contest:
                 del self._open[name]
 
-    def _take(self, contest: _Contest, sender: _Entrant, passes_first_try: bool) -> list[_Entrant]:
+    def _take(self, contest: _Contest, sender: _Entrant, may_pass: bool) -> list[_Entrant]:
         """The oldest, if the sender is their first. So a failure that it raises is one of its own write."""
         with self._lock:
-            is_busy = contest.sender and not (passes_first_try and contest.sender.is_first_try)
-            if is_busy or contest.waiting[:1] != [sender]:
+            if (contest.sender and not may_pass) or contest.waiting[:1] != [sender]:
                 return []
+            if contest.sender:
+                contest.patience = min(2 * contest.patience, MOST_PAUSES)
             some = next(in_parts(contest.waiting[: limits.BATCH], SHARED_BYTES, lambda each: len(each.item)))
-            contest.sender, contest.taken, contest.waiting = sender, some, contest.waiting[len(some) :]
+            contest.sender, sender.taken, contest.waiting = sender, some, contest.waiting[len(some) :]
             return some
 
 

@@ -125,14 +125,14 @@ class Lookout:
             self._probing.discard(node)
             self._set_overdue(node, False)
 
-    async def find(self, nodes: Sequence[Node]) -> Node | None:
+    async def find(self, nodes: Sequence[Node], limit_s: float = CONNECT_TIMEOUT_S) -> Node | None:
         """Probes those in doubt, one shortly after another, and returns the first that is ready."""
         began = next_at = time.monotonic()
         unprobed = list(reversed(nodes))
         while True:
             if found := next(filter(self.is_ready, nodes), None):
                 return found
-            if self._gone.issuperset(nodes) or (now := time.monotonic()) > began + CONNECT_TIMEOUT_S:
+            if self._gone.issuperset(nodes) or (now := time.monotonic()) > began + limit_s:
                 return None
             if not unprobed and now >= next_at and any(map(self.is_present, nodes)):
                 return None

@@ -20,6 +20,7 @@ ROUTES = 100_000
 # Asking for a route costs a call and saves a hop, so it pays only for tenants that are in use.
 CALLS_BEFORE_LOOKUP = 8
 CROWDED = AT_ONCE // 4  # a node with so many calls of one lane under way gets another only if no node has fewer
+CROWDED_WAIT_S = 0.25  # for a probe to clear a node with room, since a call that is not hedged may hang with the crowd
 
 
 @dataclass(slots=True)
@@ -53,7 +54,11 @@ class Router:
             if untried and (node := self._in_turn(untried[turn % len(untried)], untried, lane == "read")):
                 if len(under_way[node]) < CROWDED:
                     return node
-                return min([node, *filter(lookout.is_prompt, untried)], key=lambda each: len(under_way[each]))
+                node = min([node, *filter(lookout.is_prompt, untried)], key=lambda each: len(under_way[each]))
+                if lane == "read" or len(under_way[node]) < CROWDED:
+                    return node
+                with_room = [each for each in untried if len(under_way[each]) < CROWDED]
+                return await lookout.find(with_room, CROWDED_WAIT_S) or node
         if untried and (found := await lookout.find([*untried[turn % len(untried) :], *untried])):
             return found
         if untried and lookout.refusing:  # their refusal is believed only once all have been asked
