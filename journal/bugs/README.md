@@ -955,3 +955,4 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A removed node kept a draft of a note](removed_node_kept_a_draft_note.md)
 - [A search of six shards always asked the same replica](six_shards_one_replica.md)
 - [A mirror that was away once made every later restore from folders need the operator's word](absent_mirror_doubted_later_folders.md)
+- [A node was named slow although all stalled alike](stalls_blamed_one_of_many.md)

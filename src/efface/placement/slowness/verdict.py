@@ -114,7 +114,8 @@ class Slowness:
             if not (own and usual and _stands_out(resource, own, usual)):
                 return False
         # A stopped node asks its peers late, so they may have taken their tests after the end of what stopped them all.
-        return resource is not self._cores or await self._fails_alone(resource)
+        # And if their answers came late, it has taken few tests. One stall can spoil any, but not two in a row.
+        return resource is not self._cores or (await self._fails_alone(resource) and await self._fails_alone(resource))
 
     async def _retest_peers(self, resource: Resource, previous: Result | None) -> Result:
         """A link that has just stood out is held against the peers' previous result if it delays their next."""
