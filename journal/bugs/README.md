@@ -960,3 +960,4 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A subject that an artifact gained missed its children and its saved versions](gained_subject_misses_children.md)
 - [Five ways past a cascade, and three by which retention deleted too much or too little](cascades_missed_work_under_way.md)
 - [A mirror that was away once made every later restore from folders need the operator's word](absent_mirror_doubted_later_folders.md)
+- [A node was named slow although all stalled alike](stalls_blamed_one_of_many.md)
