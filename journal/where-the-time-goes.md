@@ -296,3 +296,30 @@ No part can do it alone: free searches would give 12,000. **The redesign with th
 whose head and template are known. Python would then judge each distinct token and tenant once a batch, and see no single search. [A trial](prepared-searches.md#prepared-searches) of
 part of that took 0.73 of the CPU with 109 lines of C. To serve TLS too it must call OpenSSL, which the build may not link, and the native code has no room left for it. With it alone
 the figure would be about 7,400, so writes and the burst must be halved as well.
+
+## Alternating runs of the later changes
+
+Each table is from one otherwise idle machine with the older processor, in the order run. "Waited" is how long its 32 cores waited for the host's, in all.
+
+**Were the invalid runs of 414e7628 the machine's fault?** Mostly, since 24e441e4 failed as often. The later commit was 3% lower in the two quiet pairs, which is within their noise.
+
+| The reference | 24e441e4 | 96fb5712 | 24e441e4 | 96fb5712 | 24e441e4 | 96fb5712 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Searches a CPU-second | 2,518 | 3,314 | 4,671 | 4,391 | 4,514 | 4,486 |
+| Worst p99; `blocked` p99, ms | 2,229; 388 | 2,121; 278 | 38; 91 | 93; 132 | 875; 139 | 43; 92 |
+| Waited, s | 3,808 | 2,414 | 73 | 125 | 227 | 99 |
+
+**The scan of signs, longer batches and group commit together gave 1.16 times at the median, and the ranges overlap.** They were not timed apart at this size.
+
+| The reference | 96fb5712 | 76818e05 | 96fb5712 | 76818e05 | 96fb5712 | 76818e05 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Searches a CPU-second | 4,770 | 5,148 | 4,331 | 5,289 | 4,441 | 4,700 |
+| Qdrant, the best of three timings | 6,678 | 5,598 | 6,434 | 6,621 | 5,651 | 6,215 |
+| A search, µs | 119 | 90 | 124 | 101 | 107 | 112 |
+| The burst, CPU-s | 220 | 289 | 262 | 226 | 303 | 220 |
+| Of that: serving; stores | 40; 127 | 80; 155 | 57; 147 | 39; 139 | 79; 166 | 18; 147 |
+| Worst p99; `blocked` p99, ms | 37; 93 | 32; 81 | 30; 94 | 90; 79 | 131; 101 | 30; 89 |
+| Waited, s | 120 | 11 | 21 | 10 | 9 | 13 |
+
+We had concluded from the first table that validity follows the host. The second refutes that as the whole cause: each commit had an invalid run that hardly waited.
+Their cause is not known.

@@ -191,7 +191,7 @@ class World:
             await asyncio.sleep(0.25)
 
     async def ask(
-        self, name: str, tenant: str = "", request: Any = None, id: str = "", node: str = "", token: bytes = TOKEN
+        self, name: str, tenant: str = "", request: Any = None, id: str = "", node: str = "", token: bytes = b""
     ) -> Any:
         """Sends a request to one node or any. Raises Refused or Unavailable.
 
@@ -206,7 +206,7 @@ class World:
         if name == "change_model":
             task = self.loop.start(process, service.change_model(tenant, request))
         else:
-            task = self.loop.start(process, gateway.ask(name, token, tenant, id, request, self.recent()))
+            task = self.loop.start(process, gateway.ask(name, token or TOKEN, tenant, id, request, self.recent()))
         self.keep(task)
         await asyncio.wait([task], timeout=CLIENT_S)
         if not task.done():

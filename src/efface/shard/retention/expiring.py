@@ -110,7 +110,7 @@ class Stretch:
 
         for numbers in catalog.numbers_after(after, READS_A_STEP, summarised_too=True):
             async for version, body, subjects in self._read(catalog.keys_of(numbers), judge.needs_subjects):
-                verdict = judge.verdict(body, subjects)
+                verdict = judge.decide(body, subjects)
                 skipped += verdict is Verdict.SKIPPED
                 if verdict is Verdict.DUE:
                     due[body.id] = version

@@ -52,7 +52,7 @@ class Judge:
         self._rules = [(rule, rule.conditions and meta_test(msgspec.json.decode(rule.conditions))) for rule in rules]
         self.needs_subjects = any(rule.subject for rule in rules)
 
-    def verdict(self, record: Body, subjects: bytes) -> Verdict:
+    def decide(self, record: Body, subjects: bytes) -> Verdict:
         detail = record_detail(record.detail)
         meta: Mapping[str, Any] = msgspec.json.decode(detail.meta)
         if not (meta or record.chunks or detail.suggest):  # it only stands for rows of an outside store
