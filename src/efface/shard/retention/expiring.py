@@ -142,7 +142,7 @@ class Stretch:
             self._count(deleted=len(versions))
             return
         while left:
-            await primary.follower.propose()  # this process may have missed a change of the rules
+            await primary.propose()  # this process may have missed a change of the rules
             self._require_same_rules()
             heads = (Head(primary.env.digests.of(tenant, "record", name), Kind.RECORD, deleted=True) for name in left)
             drafts = [Item(head, Body(name, "chunk", [], _NO_DETAIL)) for head, name in zip(heads, left, strict=True)]
@@ -180,7 +180,7 @@ class Stretch:
         is_dry, knows_rules = self._changed_at is None, False
         async for keys in paced_by(due, STEP_BYTES, weight_of):
             if not (is_dry or knows_rules) and any(posted_ms(key) <= posted_by_ms for key in filter(is_posted, keys)):
-                await primary.follower.propose()  # as for records
+                await primary.propose()  # as for records
                 knows_rules = True
             await primary.writable()
             for key in filter(is_posted, keys):
