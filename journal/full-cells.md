@@ -1,7 +1,7 @@
 # Full cells, on one machine and on several
 
 **A cell of 100 million chunks is valid on one machine. No round on separate machines of four cores was valid, so the run of 2 billion was not bought.**
-No round leaked or lost anything. All used [`benchmarks/large_run`](../docs/internals/large-run.md), with TLS, MinIO and `index_memory_mb=1`. Each row is one round.
+No round that ended leaked or lost anything. All used [`benchmarks/large_run`](../docs/internals/large-run.md), with TLS, MinIO and `index_memory_mb=1`. Each row is one round.
 
 ## On one machine
 
@@ -72,6 +72,10 @@ A start took 67 to 89 s on these cores, [with frames as columns](columns-at-a-st
 Both are of 503e0cb5. Among 200 million vectors of 8 dimensions, a code's error is larger than the distance between neighbours, so a search must read
 five times the rows that it does in a small tenant. That is a fault of the stand-in data. Finer codes for it [were built](fewer-reads.md), and left out
 since no real model is so narrow. With 12 dimensions, a replay read 41 rows on a node for 67.
+
+**On six machines of eight cores, the one round gave no verdict.** It was ended 420 s after the first erasure, with all 800 erasures still open, after 17 failovers.
+The hosts took 2 to 4 cores from each of three machines, and on two of those a disk read took 50 to 150 ms. One node still reported that it had been finding a
+primary for a shard for over 60 s. Whether that was only its disk is not known. The load was no quicker than on four cores: it took 41 minutes, and used 15 cores of 48.
 
 The nightly job posted one summary at a time, and would have taken 25 minutes for this tenant. With up to sixteen in a call, it made 620 a second for 167.
 
