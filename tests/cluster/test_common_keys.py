@@ -12,6 +12,7 @@ from efface.cluster.keys.keeper import FOLDER
 from efface.node.local import LocalCluster, NodeGroup
 from tests.cluster.test_membership import SMALL
 from tests.cluster.traffic import record, wait_for
+from tests.snapshots.living import contents
 from tests.snapshots.test_restore import efface
 
 
@@ -23,8 +24,7 @@ def run(*arguments):
 
 def files_with(nodes, *keys):
     forms = [form for key in keys for form in (key, key.hex().encode(), base64.b64encode(key))]
-    paths = [path for config in nodes.configs for path in config.folder.rglob("*") if path.is_file()]
-    return [path for path in paths if any(map(path.read_bytes().count, forms))]
+    return [path for config in nodes.configs for path, data in contents(config.folder) if any(map(data.count, forms))]
 
 
 def await_overwrite(nodes):

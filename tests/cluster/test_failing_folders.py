@@ -4,6 +4,7 @@ from efface import Client
 from efface.api.schemas import Chunk, Record
 from efface.node.local import LocalCluster
 from tests.cluster.traffic import wait_for
+from tests.snapshots.living import contents
 
 SETTINGS = {
     "shards": 2,
@@ -37,9 +38,10 @@ def test_a_node_whose_folder_goes_from_under_it_signs_nothing_and_says_why(tmp_p
 
 
 def restart_with_a_spoilt_replica(nodes, aside):
-    wait_for(lambda: any((nodes.data(0) / "shards").rglob("*.seg")), "the write to reach the first node")
+    shards = nodes.data(0) / "shards"
+    wait_for(lambda: any(path.suffix == ".seg" for path, _ in contents(shards)), "the write to reach the first node")
     nodes.kill(0)
-    [replica] = {segment.parents[1] for segment in (nodes.data(0) / "shards").rglob("*.seg")}
+    [replica] = {segment.parents[1] for segment in shards.rglob("*.seg")}
     replica.rename(aside)
     replica.symlink_to(replica)  # so that it cannot be listed
     nodes.start(0)

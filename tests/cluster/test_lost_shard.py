@@ -21,7 +21,7 @@ def test_a_lost_shard_holds_up_no_other_tenant_and_comes_back_by_itself(tmp_path
 
         for url in homes["t0"]:
             cluster.kill(cluster.urls.index(url))
-        [binder] = tmp_path.rglob(binder_of(0))
+        binder = tmp_path / "recovery/bundle" / binder_of(0)
         aside = binder.rename(tmp_path / "aside")  # so that the shard stays lost
         erasing = {tenant: client.erase(tenant, "ann") for tenant in tenants}
         neighbours = [tenant for tenant in tenants if homes[tenant] & homes["t0"] and homes[tenant] != homes["t0"]]

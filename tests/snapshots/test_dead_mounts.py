@@ -1,8 +1,10 @@
 """A folder whose calls never return, until it is mounted again. A silent pipe stands for the dead mount."""
 
 import asyncio
+import itertools
 import os
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -47,11 +49,23 @@ async def test_a_place_that_stays_dead_takes_few_threads(dead):
     assert threading.active_count() - before <= 6 * threads.THREADS
 
 
-async def test_a_change_of_mounts_ends_a_long_pause(monkeypatch):
+def mount(number, point, kind):
+    return f"{number} 1 0:1 / {point} rw - {kind} source rw\n".encode()
+
+
+async def test_so_it_does_while_containers_come_and_go(dead, monkeypatch):
+    own, numbers = threads.mounts(), itertools.count(1000)
+    monkeypatch.setattr(threads, "mounts", lambda: own + mount(next(numbers), "/run/container", "overlay"))
+    await test_a_place_that_stays_dead_takes_few_threads(dead)
+
+
+@pytest.mark.parametrize(("point", "kind"), [("/backups", "nfs4"), ("/backups", "ext4"), ("/behind/a/link", "nfs4")])
+async def test_a_change_of_mounts_ends_a_long_pause(monkeypatch, point, kind):
     monkeypatch.setattr(threads, "STUCK_S", 0.001)
-    monkeypatch.setattr(threads, "mounts", lambda: b"old")
-    pool, ended, begun = threads.Threads(), threading.Event(), threading.Barrier(threads.THREADS + 1)
-    earlier = threads._Pool()
+    monkeypatch.setattr(threads, "mounts", lambda: mount(1, point, kind))
+    root = Path("/backups/efface")
+    pool, ended, begun = threads.Threads(root), threading.Event(), threading.Barrier(threads.THREADS + 1)
+    earlier = threads._Pool(root)
     earlier.begun_s.append(0)
     pool._stuck = [earlier] * 30  # as after days
     hung = [asyncio.create_task(pool.run(lambda: (begun.wait(), ended.wait()))) for _ in range(threads.THREADS)]
@@ -59,7 +73,7 @@ async def test_a_change_of_mounts_ends_a_long_pause(monkeypatch):
         await asyncio.to_thread(begun.wait)
         waiting = asyncio.create_task(pool.run(lambda: "answered"))
         assert not (await asyncio.wait([waiting], timeout=0.1))[0]
-        monkeypatch.setattr(threads, "mounts", lambda: b"new")
+        monkeypatch.setattr(threads, "mounts", lambda: mount(2, point, kind))
         assert await asyncio.wait_for(waiting, 60) == "answered"
     finally:
         ended.set()

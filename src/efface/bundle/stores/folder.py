@@ -67,7 +67,7 @@ class FolderStore:
     def __init__(self, root: Path, drafts: Path | None = None, threads: Threads | None = None) -> None:
         self.place = str(root)
         self._root, self._drafts = root, drafts
-        self._threads = threads or Threads()
+        self._threads = threads or Threads(root)
 
     async def identity(self) -> Identity:
         """The roots of all volumes may have one inode, so a folder inside counts too. A server's clock may be ahead."""

@@ -1,7 +1,7 @@
 """The threads of one folder. They are its own, so that a mount that hangs holds up no other.
 
 A call in a dead mount never returns, and nothing ends its thread. Once all are held so, new ones take over: when the
-machine's mounts have changed, or else after a pause that doubles, so that a long outage leaves few threads behind.
+folder may have been mounted anew, or else after a pause that doubles, so that a long outage leaves few threads behind.
 """
 
 import asyncio
@@ -22,6 +22,7 @@ STUCK_S = 10.0
 LOOK_S = 1.0
 
 _OWN_DISKS = {b"ext4", b"xfs", b"btrfs", b"zfs", b"tmpfs", b"overlay"}
+_LOCAL = _OWN_DISKS | {b"nsfs", b"proc", b"sysfs", b"cgroup", b"cgroup2", b"devpts", b"mqueue", b"squashfs"}
 
 
 def mounts() -> bytes:
@@ -29,10 +30,23 @@ def mounts() -> bytes:
     return Path("/proc/self/mountinfo").read_bytes()
 
 
+def _point(fields: list[bytes]) -> str:
+    return os.fsdecode(fields[4])
+
+
+def _kind(fields: list[bytes]) -> bytes:
+    return fields[fields.index(b"-", 6) + 1]
+
+
+def _mounts_for(root: Path) -> list[list[bytes]]:
+    """Those above it, and remote ones, to which a link may lead. Containers mount and unmount others all day."""
+    lines = map(bytes.split, mounts().splitlines())
+    return [fields for fields in lines if _kind(fields) not in _LOCAL or root.is_relative_to(_point(fields))]
+
+
 def is_on_own_disk(root: Path) -> bool:
     """Then no call there hangs. It follows no link, and touches no folder before it knows that folder's mount."""
-    lines = map(bytes.split, mounts().splitlines())
-    kinds = {os.fsdecode(fields[4]): fields[fields.index(b"-", 6) + 1] for fields in lines}
+    kinds = {_point(fields): _kind(fields) for fields in map(bytes.split, mounts().splitlines())}
     if any("\\" in point and kind not in _OWN_DISKS for point, kind in kinds.items()):  # its name is escaped
         return False
     folders = *reversed(root.parents), root
@@ -42,9 +56,9 @@ def is_on_own_disk(root: Path) -> bool:
 
 
 class _Pool(ThreadPoolExecutor):
-    def __init__(self) -> None:
+    def __init__(self, root: Path) -> None:
         super().__init__(THREADS)
-        self.mounts = mounts()
+        self.mounts = _mounts_for(root)
         self.begun_s: list[float] = []  # of the calls that run
 
     def timed(self, action: Callable[[], T]) -> T:
@@ -61,8 +75,8 @@ class _Pool(ThreadPoolExecutor):
 
 
 class Threads:
-    def __init__(self) -> None:
-        self._pool = _Pool()
+    def __init__(self, root: Path) -> None:
+        self._root, self._pool = root, _Pool(root)
         self._stuck: list[_Pool] = []
 
     async def run(self, action: Callable[[], T]) -> T:
@@ -87,7 +101,7 @@ class Threads:
     def _current(self) -> _Pool:
         if (stuck_s := self._pool.stuck_s) > STUCK_S:
             self._stuck = [pool for pool in self._stuck if pool.begun_s]
-            if stuck_s > STUCK_S * 2 ** len(self._stuck) or mounts() != self._pool.mounts:
+            if stuck_s > STUCK_S * 2 ** len(self._stuck) or _mounts_for(self._root) != self._pool.mounts:
                 self._stuck.append(self._pool)
-                self._pool = _Pool()
+                self._pool = _Pool(self._root)
         return self._pool
