@@ -4,7 +4,7 @@
 """
 
 import sys
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from efface.base.versions import SPOKEN
 from tests.upgrade import describe, previous
@@ -15,12 +15,12 @@ ADDED = previous.HERE / "added.txt"
 class Comparison:
     """It goes by what is encoded, so a class may be moved or renamed if it keeps its tag or its name on the wire."""
 
-    def __init__(self, old: dict, new: dict) -> None:
-        self._old, self._new = old, new
+    def __init__(self, old: dict, new: dict, explained: Collection[str] = ()) -> None:
+        self._old, self._new, self._explained = old, new, set(explained)
         self._compared: set[tuple[str, str]] = set()
 
     def changes(self) -> list[str]:
-        return sorted({*self._calls(), *self._stored(), *self._formats()})
+        return sorted({*self._calls(), *self._stored(), *self._formats()} - self._explained)
 
     def _is_marked(self, described: dict) -> bool:
         return described.get("since", 0) > self._old["version"]
@@ -46,7 +46,7 @@ class Comparison:
                 yield f"{name} is gone, or is both renamed and changed"
 
     def _reads_as(self, old: object, new: object) -> bool:
-        return not any(Comparison(self._old, self._new)._types(old, new, ""))
+        return self._explained.issuperset(Comparison(self._old, self._new)._types(old, new, ""))
 
     def _formats(self) -> Iterator[str]:
         old, new = self._old["formats"], self._new["formats"]
@@ -140,8 +140,7 @@ def main() -> str | None:
     old = previous.description()
     if old["version"] != SPOKEN.oldest:
         return f"{previous.DESCRIPTION} describes version {old['version']}, and the previous one is {SPOKEN.oldest}"
-    changes = Comparison(old, describe.describe(describe.modules())).changes()
-    if not (unmarked := [change for change in changes if change not in explained()]):
+    if not (unmarked := Comparison(old, describe.describe(describe.modules()), explained()).changes()):
         return None
     return "\n".join(
         [

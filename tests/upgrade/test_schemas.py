@@ -96,3 +96,10 @@ def test_a_change(edits, found, tmp_path, monkeypatch):
         edited = edited.replace(old, new)
     before, after = (described(source, tmp_path / "planted.py", monkeypatch) for source in (SOURCE, edited))
     assert Comparison(before, after).changes() == found
+
+
+def test_a_renamed_class_may_have_the_changes_that_are_explained_and_no_other(tmp_path, monkeypatch):
+    renamed = SOURCE.replace("Entry", "Row").replace("# entry", MARKED.replace("7", "6"))
+    before, after = (described(source, tmp_path / "planted.py", monkeypatch) for source in (SOURCE, renamed))
+    assert Comparison(before, after, ["Row.more is new"]).changes() == []
+    assert "planted.Entry is gone, or is both renamed and changed" in Comparison(before, after).changes()
