@@ -171,6 +171,9 @@ def test_a_frozen_node_shows_in_health_and_in_what_an_erasure_waits_for(page, cl
         page.goto(f"{cluster.urls[0]}/console#erasure?id={erasure['id']}")
         expect(page.get_by_role("columnheader", name="Holder")).to_be_visible()
         expect(page.get_by_role("cell", name="n3", exact=True)).to_be_visible()
+        page.get_by_role("button", name="Sign out").click()
+        sign_in(page, api.ok("POST", "/v1/tokens", {"role": "erase", "tenant": tenant})["token"])
+        expect(page.get_by_text("The cluster has a problem")).to_be_visible()
     finally:
         cluster.signal(2, signal.SIGCONT)
         cluster.wait_healthy()

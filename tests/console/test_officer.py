@@ -67,7 +67,7 @@ def test_a_case_is_paged_limited_to_days_and_downloaded(page, cluster, api, tena
     assert "valid: 120 erasures" in subprocess.check_output(verify, text=True)
 
 
-def test_a_batch_keeps_its_follow_up_list_until_a_new_erasure(page, cluster, tenant):
+def test_a_batch_keeps_its_follow_up_list_until_it_is_dismissed(page, cluster, tenant):
     sign_in(page, cluster.token, "New erasure")
     pasted = f"{INES}\n{INES.upper()}\nomar\ntypo 1\ntypo 2"
     preview(page, tenant, pasted, "CASE-5")
@@ -81,6 +81,38 @@ def test_a_batch_keeps_its_follow_up_list_until_a_new_erasure(page, cluster, ten
     page.get_by_role("link", name="New erasure").click()
     expect(page.get_by_label("Reference")).to_have_value("")
     expect(page.get_by_label("Ids")).to_have_value("")
+    preview(page, tenant, "typo 1")
+    expect(page.get_by_role("heading", name="Blocked earlier")).to_contain_text("under CASE-5")
+    expect(page.get_by_label("Not erased")).to_have_value("typo 1\ntypo 2")
+    page.get_by_role("button", name="Dismiss").click()
+    expect(page.get_by_label("Not erased")).to_have_count(0)
+
+
+def test_the_outcome_of_a_batch_that_ends_after_its_page_was_left_is_shown(page, cluster, tenant):
+    sign_in(page, cluster.token, "New erasure")
+    preview(page, tenant, "omar\ntypo")
+    late = hold(page, "**/tenants/*/erasures?*")
+    page.get_by_role("button", name="Erase 1 target").click()
+    route = late()
+    for title in "Find", "New erasure":
+        page.get_by_role("link", name=title).click()
+        expect(page.get_by_role("heading", name=title)).to_be_visible()
+    release(page, route)
+    expect(page.get_by_label("Not erased")).to_have_value("typo")
+
+
+def test_repeats_are_named_and_near_spellings_are_taken_one_by_one(page, cluster, api, tenant):
+    api.ok("POST", path(tenant, "records"), {"records": [{"id": who, "subjects": [who]} for who in ("Omar", "OMAR")]})
+    sign_in(page, cluster.token, "New erasure")
+    preview(page, tenant, "omar\n\nomar\nomar")
+    expect(page.get_by_text("2 lines repeat an earlier one")).to_contain_text("line 3, 4.")
+    page.get_by_role("checkbox", name="Include Omar", exact=True).check()
+    page.get_by_role("button", name="Include the ticked ones").click()
+    expect(page.get_by_text("1 stored id is spelled almost the same")).to_be_visible()
+    page.get_by_role("checkbox", name="other people").check()
+    page.get_by_role("button", name="Erase 2 targets").click()
+    expect(page.get_by_text("Blocked 2 targets")).to_be_visible()
+    assert [api.ask("GET", path(tenant, f"records/{id}"))[0] for id in ("T-2", "Omar", "OMAR")] == [404, 404, 200]
 
 
 def test_every_refusal_is_in_the_forms_words_and_comes_at_the_preview(page, cluster, api, tenant):
@@ -92,6 +124,7 @@ def test_every_refusal_is_in_the_forms_words_and_comes_at_the_preview(page, clus
         ("omar\n\n" + "é" * 300, "", "Line 3: the id is longer than 512 bytes"),
         ("\n".join(map(str, range(10_001))), "", "The list of ids has more than 10,000 lines."),
         ("omar", f"for {INES}", "The reference holds an e-mail address"),
+        ("omar\n\nomar\nuser-48213", "for user-48213", "The reference holds the id of line 4,"),
         ("omar", "x" * 257, "The reference is longer than 256 characters."),
     ]:
         page.get_by_label("Ids").evaluate("(box, text) => (box.value = text)", ids)
@@ -161,6 +194,22 @@ def test_a_separator_is_dropped_after_an_address_and_pointed_out_after_another_i
     page.get_by_label("Ids").fill(f"{INES};\na@x.org; b@x.org;")
     page.get_by_role("button", name="Preview").click()
     expect(page.get_by_text("Line 2 may name several people")).to_be_visible()
+    page.get_by_role("link", name="Lineage").click()
+    page.get_by_label("Id", exact=True).fill(f"{INES};")
+    page.get_by_label("Tenant").fill(tenant)
+    page.keyboard.press("Enter")
+    expect(page.get_by_role("img", name="1 record")).to_be_visible()
+
+
+def test_on_a_phone_no_time_falls_into_the_timelines_sentences(page, cluster, api, tenant):
+    api.wait_complete(erasure := erase(api, tenant, [INES])[0])
+    page.set_viewport_size({"width": 360, "height": 800})
+    page.goto(f"{cluster.urls[0]}/console#erasure?id={erasure}")
+    sign_in(page, cluster.token)
+    expect(page.locator(".timeline time")).to_have_count(4)
+    for step in page.locator(".timeline li").all():
+        time, sentence = (step.locator(part).bounding_box() for part in ("time", "small"))
+        assert time["y"] + time["height"] <= sentence["y"] + 1
 
 
 def test_ordinary_ids_are_shown_as_written_and_can_still_be_told_apart(page, cluster, tenant):

@@ -139,3 +139,10 @@ def test_a_tenant_whose_only_store_is_unread_is_not_called_mistyped(page, cluste
         page.get_by_role("button", name="Erase 1 target").click()
         expect(page.get_by_text("The erasure waits for that.")).to_be_visible()
         client.retire_custodian(name, abandon=True)
+
+
+def test_every_page_names_a_custodian_that_holds_up_erasures(page, api, tenant):
+    delays = api.ok("GET", "/v1/delays") | {"custodians": ["db"]}
+    page.route("**/v1/delays", lambda route: route.fulfill(json=delays))
+    sign_in(page, api.ok("POST", "/v1/tokens", {"role": "erase", "tenant": tenant})["token"], "Find")
+    expect(page.get_by_role("alert").filter(has_text="until the purger of db does its work")).to_be_visible()

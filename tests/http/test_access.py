@@ -24,6 +24,7 @@ FOLLOWING = {
     "get_erasure",
     "certificate",
     "report",
+    "delays",
     "remains",
     "get_request",
 }

@@ -41,3 +41,18 @@ async def test_a_change_of_etcds_members_blames_no_node(clients):
     await asyncio.sleep(4)
     assert (await world.ask("cluster")).problems == ["the members of etcd are changing"]
     del world.etcd.set_control
+
+
+@scenario()
+async def test_a_lost_majority_is_not_called_a_change_of_etcds_members(clients):
+    world = clients.world
+    world.etcd.set_control = lambda *_: False
+    for name in "n2", "n3":
+        world.machines[name].kill()
+    await asyncio.sleep(6)
+    problems = (await world.ask("cluster", node="n1")).problems
+    assert "n1 is not in touch with a majority of the control nodes" in problems
+    assert "the members of etcd are changing" not in problems
+    del world.etcd.set_control
+    for name in "n2", "n3":
+        world.machines[name].start()

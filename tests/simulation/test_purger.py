@@ -379,3 +379,7 @@ async def test_a_custodian_with_no_purger_is_shown(shop, is_swept):
     assert await is_held(shop, await shop.erase("ann")) and not await warnings(shop)
     await asyncio.sleep(60)
     assert "the custodian store holds up erasures: they have waited" in await warnings(shop)
+    assert await shop.world.ask("delays") == s.Delays(healthy=True, custodians=["store"])
+    for tenant, told in (shop.tenant, ["store"]), ("another", []):
+        issued = await shop.world.ask("create_token", request=s.NewToken(role="erase", tenant=tenant))
+        assert (await shop.world.ask("delays", token=issued.token.encode())).custodians == told

@@ -25,6 +25,7 @@ from efface.proof.completion import Custodian
 from efface.proof.documents import COPY, OUTSIDE
 
 KEYS_A_TASK = 1000
+HOLDS_UP = "the custodian {} holds up erasures"
 PATIENCE_MS = 60_000
 EVERYTHING = b"*"  # in place of a task's keys
 _RECORD = c.TARGET_KINDS.index("record")
@@ -254,7 +255,7 @@ class OutsideLedger:
                 cause = "they have waited for over a minute; see that its purger runs, and read its log"
             else:
                 continue
-            found.append(f"the custodian {name} holds up erasures: {cause}")
+            found.append(f"{HOLDS_UP.format(name)}: {cause}")
         return found
 
     def _awaited_since_ms(self, name: str) -> int | None:

@@ -102,7 +102,7 @@ class Health:
             for notice in some:
                 if notice.is_problem == problems and notice.name != ETCD_MEMBERS:
                     nodes[notice.text].add(node)
-                elif notice.is_problem == problems and not self._slow:
+                elif notice.is_problem == problems and self.in_touch and not self._slow:
                     nobodys.add(notice.text)
         return sorted(f"{', '.join(sorted(names))}: {text}" for text, names in nodes.items()) + sorted(nobodys)
 

@@ -10,7 +10,7 @@ from efface.base.config.settings import Admission, Member
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import attempt_all
+from efface.base.tasks import attempt_all, now_s
 from efface.cluster.bundling.revocations import MayBeAbandoned
 from efface.cluster.control import commands as c
 from efface.cluster.control import joining, signers
@@ -21,11 +21,13 @@ from efface.cluster.keys.common_keys import DealCertificateSecret
 from efface.cluster.keys.keeper import KEEPER_S, MissingShares
 from efface.cluster.recovery import OUTSET_S, Recover
 from efface.erasure.calls import GetHeads
+from efface.erasure.outside import HOLDS_UP
 from efface.placement.lost import GiveUpShard
 from efface.placement.overseer import GetCluster
 from efface.server.front import not_found, number_in
 from efface.server.upgrading import Upgrading
 
+STATUS_KEPT_S = 1.0  # any tenant may ask for the delays, and the status of a large cluster is costly
 NEEDS_KEY = (
     "this node reaches neither the voters nor a note in the snapshots' place, so it cannot tell whether the token has"
     " been revoked. Give the cluster's recovery.key"
@@ -33,8 +35,19 @@ NEEDS_KEY = (
 
 
 class Operating(Upgrading):
+    _last_status: tuple[float, s.Cluster] | None = None  # with the time when it was asked for
+
     async def cluster(self) -> s.Cluster:
         return await self.with_upgrade(await self.ask_coordinator(GetCluster()))
+
+    async def delays(self, grant: s.Grant) -> s.Delays:
+        self.state.require_version(7, "the list of delays")
+        if self._last_status is None or now_s() > self._last_status[0] + STATUS_KEPT_S:
+            self._last_status = now_s(), await self.ask_coordinator(GetCluster())
+        cluster, outside = self._last_status[1], self.state.outside
+        names = outside.of(self.tenant_key(grant.tenant)) if grant.tenant else outside.custodians
+        warned = {warning.partition(":")[0] for warning in cluster.warnings}
+        return s.Delays(cluster.healthy, sorted(name for name in names if HOLDS_UP.format(name) in warned))
 
     async def add_node(self, grant: s.Grant, request: s.NewNode) -> s.Empty:
         member = Member(request.name, request.host, request.port, request.zone)

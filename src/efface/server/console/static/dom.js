@@ -48,6 +48,16 @@ export const select = (id, labels, chosen) =>
     Object.entries(labels).map(([value, label]) => el("option", { value, selected: value === chosen }, label)),
   );
 
+/** Enter ticks it. A browser would instead send the form, and so erase. */
+export function checkbox(required, attributes = {}) {
+  function onkeydown(event) {
+    if (event.key !== "Enter") return;
+    event.preventDefault();
+    if (!event.repeat) event.target.click();
+  }
+  return el("input", { type: "checkbox", required, onkeydown, ...attributes });
+}
+
 export const tenantInput = (grant, attributes = {}) =>
   input("tenant", grant.tenant === null ? attributes : { value: grant.tenant, readonly: true });
 
@@ -56,6 +66,10 @@ export function table(headings, rows) {
   const row = (cells, tag) => el("tr", {}, cells.map((cell, index) => el(tag, { "data-heading": headings[index] }, cell)));
   const body = el("tbody", {}, rows.map((cells) => row(cells, "td")));
   return el("div", { class: "scroll" }, el("table", {}, el("thead", {}, row(headings, "th")), body));
+}
+
+export function focusHeading(region) {
+  Object.assign(region.querySelector("h2"), { tabIndex: -1 }).focus();
 }
 
 /** Wraps an event handler so that it runs once at a time, and its failure is shown in `region`. */

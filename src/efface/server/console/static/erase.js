@@ -1,16 +1,17 @@
 // Requests erasures. What is sent is exactly what was previewed: any edit withdraws the preview.
 
 import { post, session, tenantPath } from "./api.js";
-import { action, answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput, working } from "./dom.js";
+import { action, answering, badge, card, checkbox, el, field, fill, focusHeading, input, name, notice, select, table, tenantInput, working } from "./dom.js";
 import { followErasures } from "./erasures.js";
 import { idList, idName, markedList } from "./lists.js";
 import { marked, sharedRecords, summariesNotice } from "./losses.js";
 import { remains } from "./remains.js";
-import { byLine, label, targetsIn } from "./targets.js";
-import { ERASABLE, NO_MATCH, count, number, unreadRows } from "./words.js";
+import { byLine, label, repeatsNotice, targetsIn } from "./targets.js";
+import { ERASABLE, NO_MATCH, count, number, spelledOut, time, unreadRows } from "./words.js";
 
 const ROWS_SHOWN = 200;
 const GUARD_MS = 1000;
+let listsMade = 0;
 
 export function erasePage({ grant, kept, reportLate }) {
   const kinds = Object.entries(ERASABLE).filter(([kind]) => kind !== "everything" || grant.role === "admin");
@@ -22,11 +23,16 @@ export function erasePage({ grant, kept, reportLate }) {
   const reference = input("reference", { value: draft.reference });
   const outcome = el("div", {}, draft.done);
   const { ask, withdraw } = answering(outcome);
+  const earlier = el("div");
+  const showEarlier = () => fill(earlier, earlierBatches(kept, outcome, showEarlier));
+  showEarlier();
+  kept.showBatches = showEarlier;
 
   function oninput() {
     ids.disabled = kind.value === "everything";
     draft = kept.erase = { tenant: tenant.value, kind: kind.value, ids: ids.value, reference: reference.value };
     withdraw();
+    showEarlier();
   }
 
   /** Only the ids near those that were `typed` are offered: an id near those in turn may be a stranger's. */
@@ -45,8 +51,9 @@ export function erasePage({ grant, kept, reportLate }) {
     const { targets } = request;
     const ofTyped = reaches.results.slice(0, typed.length);
     const near = nearIds(targets, ofTyped);
-    const include = () => askPreview(typed, [...targets.slice(typed.length), ...near.map((subject) => ({ subject }))]);
-    const parts = [preview(targets, reaches), losses(targets, reaches), near.length > 0 && nearOffer(near, ofTyped, include), leftovers(reaches)];
+    const include = (chosen) => askPreview(typed, [...targets.slice(typed.length), ...chosen.map((subject) => ({ subject }))]);
+    const repeats = !ids.disabled && repeatsNotice(kind.value, ids.value);
+    const parts = [repeats, preview(targets, reaches), losses(targets, reaches), near.length > 0 && nearOffer(near, ofTyped, include), leftovers(reaches)];
     const form = confirmation(request, reaches, near, { controls, outcome, draft, kept, reportLate });
     if (targets.length > typed.length) guard(form.querySelector("button"));
     fill(outcome, card("What will be erased", parts, form));
@@ -67,17 +74,25 @@ export function erasePage({ grant, kept, reportLate }) {
     field("Reference", reference, "Optional: your case number. It is kept for good, so no personal data."),
     el("button", { class: "primary" }, "Preview"),
   );
-  return [card(null, el("form", { onsubmit, oninput }, controls)), outcome];
+  return [card(null, el("form", { onsubmit, oninput }, controls)), outcome, earlier];
+}
+
+/** A batch's outcome outlasts its form, so that its list can be followed up in the next. */
+function earlierBatches(kept, outcome, redraw) {
+  const dismiss = (batch) => () => {
+    kept.batches.delete(batch);
+    redraw();
+  };
+  return [...(kept.batches ?? [])]
+    .filter((batch) => batch.done !== outcome.firstChild)
+    .reverse()
+    .map((batch) => card(batch.title, batch.show(), el("button", { onclick: dismiss(batch) }, "Dismiss")));
 }
 
 /** The new button may land under a pointer that is still clicking on the preview that it replaces. */
 function guard(button) {
   button.disabled = true;
   setTimeout(() => (button.disabled = false), GUARD_MS);
-}
-
-function focusHeading(region) {
-  Object.assign(region.querySelector("h2"), { tabIndex: -1 }).focus();
 }
 
 const isMiss = (reach) => !reach.erased && !reach.records && !reach.deleted_records && !reach.artifacts;
@@ -141,29 +156,28 @@ function nearIds(targets, results) {
 
 const atLeast = (results) => (results.some((reach) => reach.near?.length < reach.near_count) ? "At least " : "");
 
-const nearOffer = (near, results, onclick) => [
-  notice(
-    "warn",
-    `${atLeast(results)}${count(near.length, "stored id is", "stored ids are")} spelled almost the same, and would stay.`,
-  ),
-  idList("Near spellings", near),
-  el("p", {}, el("button", { onclick }, "Include them")),
-];
+function nearOffer(near, results, include) {
+  const ticked = new Set();
+  const some = el("button", { disabled: true, onclick: () => include(near.filter((id) => ticked.has(id))) }, "Include the ticked ones");
+  const tick = (id) => () => {
+    const onchange = ({ target }) => {
+      ticked[target.checked ? "add" : "delete"](id);
+      some.disabled = !ticked.size;
+    };
+    return checkbox(false, { "aria-label": `Include ${spelledOut(id)}`, checked: ticked.has(id), onchange });
+  };
+  const several = near.length > 1;
+  return [
+    notice("warn", `${atLeast(results)}${count(near.length, "stored id is", "stored ids are")} spelled almost the same, and would stay.`),
+    markedList("Near spellings", near.map((id) => [id, several ? tick(id) : null])),
+    el("p", { class: "row" }, el("button", { onclick: () => include(near) }, several ? "Include them all" : "Include them"), several && some),
+  ];
+}
 
 function leftovers({ results, total }) {
   const all = (key) => [...new Set(results.flatMap((reach) => reach[key]))];
   const counts = { mentions_count: total.mentions, named_artifacts_count: total.named_artifacts };
   return remains({ mentions: all("mentions"), named_artifacts: all("named_artifacts"), ...counts });
-}
-
-/** Enter ticks it. A browser would instead send the form, and so erase. */
-function checkbox(required, attributes = {}) {
-  function onkeydown(event) {
-    if (event.key !== "Enter") return;
-    event.preventDefault();
-    if (!event.repeat) event.target.click();
-  }
-  return el("input", { type: "checkbox", required, onkeydown, ...attributes });
 }
 
 const unreadChoice = () => checkbox(true, { type: "radio", name: "unread" });
@@ -195,7 +209,11 @@ function confirmation(request, { results, unknown_tenant, unread_stores }, near,
       const reply = await post(tenantPath(tenant, "erasures"), body).catch(byLine(sent, draft.ids));
       const missed = sent.filter((target, index) => !(reply.erasures[index].found ?? matches.includes(target)));
       const unsent = sent === targets ? [] : targets.filter((_, index) => isMiss(results[index]));
-      fill(outcome, (draft.done = blocked(request, reply.erasures, missed, unsent, kept, unread_stores)));
+      const show = () => blocked(request, reply.erasures, missed, unsent, kept, unread_stores);
+      const title = ["Blocked earlier in ", name(tenant), reference && [", under ", name(reference)], `, at ${time(Date.now())}`];
+      fill(outcome, (draft.done = card("Blocked", show())));
+      if (targets.length > 1) (kept.batches ??= new Set()).add({ done: draft.done, title, show });
+      kept.showBatches(); // the page may have been left and opened again meanwhile
       focusHeading(outcome);
     } catch (error) {
       const message = error.refused ? error.message : `The erasure may not have arrived, and is safe to send again. ${error.message}`;
@@ -233,15 +251,14 @@ function blocked({ tenant, reference }, erasures, missed, unsent, kept, unread) 
     ? [`The cluster knows no record of ${count(missed.length, "target")} yet. ${unreadRows(unread)} The erasure waits for that.`, "Blocked, and still to be looked for"]
     : [`No stored record matched ${count(missed.length, "target")}. ${NO_MATCH}`, "Blocked with no match"];
   const merged = ids.length < erasures.length && `Spellings of one id share an erasure, so there ${ids.length > 1 ? "are" : "is"} ${count(ids.length, "erasure")}. `;
-  const left = () => Object.assign(input("left-out", { readonly: true, rows: Math.min(unsent.length, 8) }, "textarea"), { value: unsent.map(label).join("\n") });
-  return card(
-    "Blocked",
+  const left = () => Object.assign(input(`left-out-${++listsMade}`, { readonly: true, rows: Math.min(unsent.length, 8) }, "textarea"), { value: unsent.map(label).join("\n") });
+  return [
     notice(found ? "good" : "plain", `Blocked ${count(erasures.length, "target")}: ${effect}. `, merged, follow),
     // The preview knows only what is stored now, so only an erasure's own page can say that there never was a record.
     missed.length > 0 && [notice("warn", doubt), idList(heading, missed.map(label))],
     unsent.length > 0 && [
       notice("warn", `Left out ${count(unsent.length, "target")} that ${unread.length ? `may have rows in ${unread.join(", ")}` : "matched nothing"}.`),
-      field("Not erased", left(), "Copy them to follow them up. They are kept here until you edit the form or start a new erasure."),
+      field("Not erased", left(), "Copy them to follow them up. This page keeps them until you dismiss them, reload or sign out."),
     ],
-  );
+  ];
 }

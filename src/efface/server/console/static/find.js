@@ -4,7 +4,7 @@ import { post, tenantPath } from "./api.js";
 import { answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput } from "./dom.js";
 import { erasureLink, stateOf } from "./erasures.js";
 import { idName } from "./lists.js";
-import { byLine, label, targetsIn } from "./targets.js";
+import { byLine, label, repeatsNotice, targetsIn } from "./targets.js";
 import { TARGETS, count, number, outcome, time } from "./words.js";
 
 const NOT_COVERED =
@@ -24,7 +24,7 @@ export function findPage({ grant, kept }) {
   function find() {
     const asked = (kept.find = { tenant: tenant.value, kind: kind.value, ids: ids.value });
     const targets = targetsIn(asked.kind, asked.ids);
-    ask(() => findErasures(asked.tenant, targets).catch(byLine(targets, asked.ids)), (found) => fill(result, answer(targets, found)));
+    ask(() => findErasures(asked.tenant, targets).catch(byLine(targets, asked.ids)), (found) => fill(result, answer(targets, found, repeatsNotice(asked.kind, asked.ids))));
   }
 
   function onsubmit(event) {
@@ -43,7 +43,7 @@ export function findPage({ grant, kept }) {
   return [card(null, form), result];
 }
 
-function answer(targets, { erasures, unknown_tenant }) {
+function answer(targets, { erasures, unknown_tenant }, repeats) {
   const found = erasures.filter(Boolean).length;
   const ofRecords = "record" in targets[0];
   const cells = (erasure) => [
@@ -60,6 +60,7 @@ function answer(targets, { erasures, unknown_tenant }) {
   return card(
     `${number(found)} of ${count(targets.length, "target")} ${found === 1 ? "has" : "have"} an erasure`,
     unknown_tenant && notice("warn", "This tenant is not known to have held data. Check its name."),
+    repeats,
     ofRecords && found < targets.length && notice("warn", NOT_COVERED),
     table(["Target", "Erasure", "State", "Removed", "Reference", "Blocked"], rows),
   );

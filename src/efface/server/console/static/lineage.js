@@ -6,6 +6,7 @@ import { findErasures } from "./find.js";
 import { markedList } from "./lists.js";
 import { marked, sharedRecords, summariesNotice } from "./losses.js";
 import { picture } from "./picture.js";
+import { idIn } from "./targets.js";
 import { TARGETS, count, time, unreadRows } from "./words.js";
 
 const LISTS = ["records", "artifacts", "shared_records", "lost_artifacts", "lost_shared_artifacts"];
@@ -20,7 +21,7 @@ export function lineagePage({ grant }) {
 
   function onsubmit(event) {
     event.preventDefault();
-    const target = { tenant: tenant.value, kind: kind.value, id: id.value };
+    const target = { tenant: tenant.value, kind: kind.value, id: idIn(kind.value, id.value) };
     ask(() => wholeLineage(target), (lineage) => fill(outcome, reach(target, lineage)));
   }
 

@@ -57,7 +57,7 @@ function showPage() {
   const watch = (step) => poll(shown.signal, step, (error) => refresh(trouble, error && notice("bad", error.message)));
   const banner = el("div");
   trouble.before(banner);
-  watchHealth(shown.signal, banner, grant.tenant === null && key !== "cluster");
+  watchHealth(shown.signal, banner, grant, key !== "cluster");
   const parameters = Object.fromEntries(new URLSearchParams(search));
   main.append(...page.show({ grant, kept, signal: shown.signal, parameters, watch, reportLate: reporterFor(grant) }));
 }
