@@ -1,6 +1,8 @@
 """Damage to any kind of file in a node's folder is not believed, and the node is mended from its peers."""
 
+import os
 from itertools import cycle
+from pathlib import Path
 
 import pytest
 
@@ -36,7 +38,8 @@ KEPT = {f"r{number}" for number in range(30)}
 def files(nodes, node):
     """One of each kind that the node has written itself."""
     config = nodes.configs[node]
-    paths = [*config.folder.glob(f"{config.cluster_id}-*"), *config.data.rglob("*")]
+    paths = [*config.folder.glob(f"{config.cluster_id}-*")]
+    paths += [Path(parent, name) for parent, _, names in os.walk(config.data) for name in names]  # folders come and go
     names = {
         path: str(path.relative_to(config.folder)).replace(f"-{config.me.name}.", "-n?.") for path in sorted(paths)
     }
