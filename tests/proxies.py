@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from efface.node.ports import reserve_block
+from efface.node import ports
 
 _NGINX = """
 daemon off; master_process off; pid {folder}/pid; error_log {folder}/errors;
@@ -53,7 +53,7 @@ def proxy(kind: str, node_url: str, folder: Path, directives: str = "") -> Itera
     name = kind.split()[0]
     if not (program := shutil.which(name) or shutil.which(name, path="/usr/sbin")):
         pytest.skip(f"this test needs {name}")
-    port, marker = reserve_block()
+    port, marker = ports.reserve_block()  # which stays reserved until the test ends, or a node could take it
     config, log = folder / "config", folder / "log"
     fields = {"folder": folder, "port": port, "slash": "/" * (kind != name)}
     fields |= {"url": node_url, "node": node_url.partition("://")[2]}
