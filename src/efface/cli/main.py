@@ -31,6 +31,7 @@ COMMANDS = {
     "erasure": "efface.cli.erasure:erasure",
     "request": "efface.cli.requests:request",
     "aliases": "efface.cli.requests:aliases",
+    "bridge": "efface.cli.bridge:bridge",
     "status": "efface.cli.operate:status",
     "settings": "efface.cli.settings:settings",
     "snapshot": "efface.cli.operate:snapshot",

@@ -109,19 +109,22 @@ def connected(
         raise Stop(Exit.BAD_INPUT, f"some text cannot be written as {error.encoding}: {error.reason}") from error
 
 
+config_option = click.option(
+    "--config",
+    "-c",
+    type=click.Path(path_type=Path),
+    default="client.toml",
+    envvar="EFFACE_CONFIG",
+    show_default=True,
+    show_envvar=True,
+    help=f"The cluster's client.toml, or its folder. {TOKEN_VARIABLE} overrides the token in it.",
+)
+
+
 def with_client(command: Callable[..., None]) -> Callable[..., None]:
     """Adds --config and --retry, and calls the command with a client as its first argument."""
 
-    @click.option(
-        "--config",
-        "-c",
-        type=click.Path(path_type=Path),
-        default="client.toml",
-        envvar="EFFACE_CONFIG",
-        show_default=True,
-        show_envvar=True,
-        help=f"The cluster's client.toml, or its folder. {TOKEN_VARIABLE} overrides the token in it.",
-    )
+    @config_option
     @click.option(
         "--retry",
         "retry_s",
