@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 from unittest import mock
 
+import aiohttp
 import msgspec
 import pytest
+from aiohttp import test_utils, web
 
-from efface.api.requests import RequestStatus
+from efface.api.requests import RequestData, RequestStatus
 from efface.bridge import relay as relaying
 from efface.bridge.cases import Callback, Case, claimed
 from efface.bridge.fides import CALLBACK_PATH, Fides
@@ -76,3 +78,14 @@ async def test_an_address_that_is_allowed_no_more_is_not_called_and_the_case_sta
     await submit(relay, receiver)
     await run_until(relay, receiver.url, lambda case: not case.callbacks)
     assert (relay.cases.unfinished(), len(receiver.calls)) == ([], 1)
+
+
+async def test_data_that_breaks_off_is_a_failed_reply(relay):
+    status = msgspec.structs.replace(COMPLETE, type="access")
+    relay.client.get_request.return_value = relay.client.create_request.return_value = status
+    relay.client.request_data_page.side_effect = [RequestData([], [], "more"), Unavailable("no node answers")]
+    (application := web.Application()).add_routes(Fides(relay, "http://localhost").routes())
+    async with test_utils.TestClient(test_utils.TestServer(application)) as fides:
+        with pytest.raises(aiohttp.ClientError):
+            await (await fides.post("/access", json={"privacy_request_id": "r", "email": "a@example.org"})).read()
+    assert relay.client.request_data_page.await_count == 2
