@@ -180,6 +180,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Full disks](full-disks.md)
 - [A lost shard](lost-shards.md)
 - [Giving a shard up with no operator](lossless-give-ups.md)
+- [A witness of how far the bundle has come](write-witnesses.md)
 - [What a node assumes of its machine](platform.md)
 - [What the code assumes of others](assumptions.md)
 

@@ -41,6 +41,6 @@ None was timed against another.
 
 ## What is left
 
-- If a bucket loses a shard's last entries from every place without a trace, and the old replicas never return, those writes are lost unnoticed. An operator could do no better.
+- If a bucket lost a shard's last entries from every place without a trace, those writes were lost unnoticed. [A witness](write-witnesses.md) now shows that.
 - A shard with no trusted replica at its loss has none that counts as proof. If its snapshot then turns out damaged, it needs an operator even once its replicas are back.
 - Below seven nodes there are no carbons, and no minority holds a whole shard.

@@ -8,7 +8,7 @@ gave the shard up, served it without its later writes, warned of nothing, and re
 **Fix.** From seven nodes up, a primary logs its binder's count when it tidies, once a minute, if that has risen. A binder with a lower count has a gap.
 
 **What is left.** A copy from after the last such entry. The nodes do see the tail go back, and could log that too. But each shard would then
-have to show that it has written its binder since, and whoever rewrites the tail would have to log first. That was not built.
+have to show that it has written its binder since, and whoever rewrites the tail would have to log first. That was not built. [A witness](../write-witnesses.md) now covers it.
 
 **Test.** `test_a_bundle_that_goes_back_to_an_older_copy_proves_nothing`.
 

@@ -15,6 +15,7 @@ from efface.bundle.facts import binder_of, items_key, sheet_of
 from efface.placement.lost import LEAST_LOST_S
 from efface.shard.facts import carbons, completeness, replay, upkeep
 from efface.shard.facts.saving import Saving
+from efface.shard.facts.witnessing import Witnessing
 from efface.shard.replication.recruiting import RESTART_S
 from efface.snapshots.restore.loading import Loader
 from tests.set_up import need
@@ -219,6 +220,91 @@ async def test_a_bundle_that_goes_back_to_an_older_copy_proves_nothing(shop):
     assert await within(60, lambda: shop.has_text("last", "text"))
 
 
+async def waits_for_its_replicas(shop, machines, gap: str) -> None:
+    assert await within(LONG_S, lambda: says(shop, gap)), (await shop.ask("cluster")).problems
+    assert not await within(LONG_S, lambda: shop.once("get_record", id="early")) and has_keys(shop, machines)
+    for machine in machines:
+        machine.start()
+    assert await within(60, lambda: shop.has_text("last", "text"))
+
+
+def put_back(store, older: dict) -> None:
+    store.objects.clear()
+    store.objects.update(older)
+
+
+def witness_of(shop):
+    named = shop.world.etcd.state.bundle.witnesses[0][shop.shards[0].term]
+    return named.node and shop.world.machines[named.node]
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("goes_by", ["an entry", "a checkpoint"])
+@simulated(**SEVEN)
+async def test_a_bundle_that_goes_back_by_one_write_proves_nothing(shop, goes_by, is_late):
+    async def go_back():
+        put_back(shop.bundle, older)
+
+    await begin(shop)
+    await shop.snapshot()
+    await shop.store(record("late", "text"))
+    older = dict(shop.bundle.objects)
+    with patch.object(carbons, "ENTRY_ITEMS", 1) if goes_by == "a checkpoint" else nullcontext():
+        await shop.store(record("last", "text"))
+    machines = switch_off(shop)
+    with after_the_first_look(go_back) if is_late else nullcontext(await go_back()):
+        await waits_for_its_replicas(shop, machines, completeness.WENT_BACK)
+
+
+@simulated(bundle_mirrors="/mirror", **SEVEN)
+async def test_a_mirror_that_goes_back_proves_nothing(shop):
+    await begin(shop)
+    await (world := shop.world).until(lambda: unsettled(world), PATIENCE_S)
+    older = dict((mirror := world.stores["/mirror"]).objects)
+    with place_away(world, shop.bundle.place):
+        await shop.store(record("last", "text"))
+        machines = switch_off(shop)
+    put_back(mirror, older)
+    await waits_for_its_replicas(shop, machines, completeness.WENT_BACK)
+
+
+@simulated(nodes=9, evict_after_s=5.0)
+async def test_a_new_primary_that_is_lost_at_once_does_not_hide_an_older_bundle(shop):
+    await begin(shop)
+    older, first = dict(shop.bundle.objects), shop.world.machines[shop.shards[0].primary]
+    await shop.store(record("last", "text"))
+    with patch.object(carbons.Carbons, "_take_up", lambda _: asyncio.Event().wait()):
+        first.kill(power=True)
+        put_back(shop.bundle, older)
+        await reach("a new fold", lambda: binders_of(shop)[0][1].ends, 0.001)
+        machines = {first, *switch_off(shop)}
+    await waits_for_its_replicas(shop, sorted(machines, key=lambda each: each.name), completeness.WENT_BACK)
+
+
+@simulated(nodes=9, evict_after_s=5.0)
+async def test_a_shard_waits_if_its_witness_has_forgotten(shop):
+    await begin(shop)
+    await shop.store(record("last", "text"))
+    witness, machines = witness_of(shop), switch_off(shop)
+    witness.kill()
+    witness.start()
+    await waits_for_its_replicas(shop, machines, completeness.NO_WITNESS)
+
+
+@pytest.mark.parametrize("then", ["a write comes", "the shard is idle"])
+@simulated(nodes=9, evict_after_s=5.0)
+async def test_a_witness_that_is_lost_earlier_holds_nothing_up(shop, then):
+    await begin(shop)
+    (witness := witness_of(shop)).kill()
+    if then == "a write comes":
+        assert await shop.is_stored(record("last", "text")) and witness_of(shop) is not witness
+    else:
+        witness.start()
+        assert await within(3 * upkeep.TIDY_S, lambda: not witness_of(shop))
+    switch_off(shop)
+    assert await within(LONG_S, lambda: is_back(shop)) and await shop.has_text("early", "text")
+
+
 @pytest.mark.parametrize("is_late", [False, True])
 @simulated(bundle_mirrors="/mirror", **SEVEN)
 async def test_a_write_that_only_a_mirror_has_is_waited_for(shop, is_late):
@@ -285,7 +371,7 @@ async def test_a_replica_that_returns_needs_no_snapshot_whose_place_hangs(shop):
 @simulated(nodes=7)
 async def test_replicas_that_return_late_bring_back_what_the_bundle_has_lost_without_a_trace(shop):
     await begin(shop)
-    with patch.object(Saving, "_append", AsyncMock()):
+    with patch.object(Saving, "_append", AsyncMock()), patch.object(Witnessing, "tell", AsyncMock()):
         await shop.store(record("late", "text"))
     machines = switch_off(shop)
     assert await within(RESTART_S + 30, lambda: is_back(shop)) and await shop.found("text") == ["early"]

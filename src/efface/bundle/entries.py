@@ -42,6 +42,7 @@ class Unfolded(NamedTuple):
 
     terms: list[list[Changes]]  # the oldest first
     is_whole: bool
+    ends: dict[tuple[int, int], int]  # by generation and term: the last number with none missing before it
 
     @property
     def changes(self) -> list[Changes]:
@@ -77,6 +78,7 @@ def open_entry(entry: Entry, binder: Binder, signers: Container[bytes] | None = 
 async def unfolded(found: Entries, binder: Binder, signers: Container[bytes] | None = None) -> Unfolded:
     """The binder must have been read after the entries, or a checkpoint may have deleted some in between."""
     terms, is_whole = list[list[Changes]](), found.is_whole
+    ends = {binder.folded[:2]: binder.folded[2]}
     later = (entry for entry in found.entries if entry.stamp > binder.folded)
     for term, entries in groupby(later, lambda entry: entry.stamp[:2]):
         opened, numbers = dict[int, Changes](), set[int]()
@@ -88,8 +90,8 @@ async def unfolded(found: Entries, binder: Binder, signers: Container[bytes] | N
             unbroken += 1
         is_intact = numbers == opened.keys() and all(each.saved <= unbroken for each in opened.values())
         terms.append(_without_loose_items(opened, unbroken) if is_intact else list(opened.values()))
-        is_whole &= is_intact
-    return Unfolded(terms, is_whole)
+        is_whole, ends[term] = is_whole and is_intact, unbroken
+    return Unfolded(terms, is_whole, ends)
 
 
 def _without_loose_items(opened: dict[int, Changes], unbroken: int) -> list[Changes]:

@@ -26,6 +26,7 @@ from msgspec import Meta, Struct, msgpack
 from msgspec.structs import astuple, replace
 
 from efface.base.tasks import paced, together
+from efface.base.versions import since
 from efface.bundle.copies import Damaged, either, twice
 from efface.bundle.sealing import seal, unseal
 from efface.bundle.stores.objects import Conflict, ObjectStore, Stored
@@ -118,6 +119,8 @@ class Binder(Struct, array_like=True, frozen=True):
     folded: tuple[int, int, int] = (0, 0, 0)  # it has the entries through this generation, term and number
     folded_by: bytes = b""  # the signer then. Later entries are under that key, or a later one
     forgotten_by: int = 0  # a position by which all that `lacks_forgotten` is of had gone. 0 if that is not known
+    # By earlier term that has a witness: its last entry that was found, and the count with which it left the binder.
+    ends: Annotated[dict[int, tuple[int, int]], since(7)] = {}
 
     @property
     def commit(self) -> Commit:

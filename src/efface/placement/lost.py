@@ -20,6 +20,7 @@ from efface.cluster.control.placement import REPLICAS, Pool
 from efface.cluster.control.refills import best_snapshot, is_lost, whole_number
 from efface.cluster.control.regrouping import have_all_writes
 from efface.cluster.keys.vault import Vault
+from efface.cluster.recording.write_witness import recall
 from efface.erasure.ledger import Ledger
 from efface.gate.witness import Announcer
 from efface.placement import plan
@@ -76,6 +77,7 @@ class LostShards:
         self._lost_s = {n: self._lost_s.get(n, 0) + LOOK_S for n in range(len(state.shards)) if self.has(n)}
         if health.leads and self._follower.booted:
             gone = {name for name in self._down() if health.away_s[name] >= REGROUP_AFTER_S}
+            await attempt_all(recall(self._follower, named) for named in self._witnesses_of_the_lost())
             await attempt_all(self._regroup(n) for n in state.losses.write_sets if is_lost(state, n, gone))
             await attempt_all(
                 self._refill_without(n, refill.snapshot, gone)
@@ -88,6 +90,17 @@ class LostShards:
                     self._merge_without(n, gone) for n in state.losses.reloading if is_lost(state, n, gone)
                 )
             await self._end_refills_from_nothing()
+
+    def _witnesses_of_the_lost(self) -> list[c.SetWitness]:
+        """Those that are up. They are asked at once, since they forget all if they restart."""
+        state, down = self._state, self._down()
+        return [
+            named
+            for number in {*self._lost_s, *state.losses.unproven}
+            for named in state.bundle.witnesses.get(number, {}).values()
+            if named.node and named.node not in down
+            if number in self._lost_s or named.term < state.shards[number].term
+        ]
 
     async def _give_up_the_long_lost(self) -> None:
         """It waits as long as a restart may take, since a load from the snapshot takes longer still."""

@@ -1,7 +1,11 @@
 """What the cluster state knows of the recovery bundle."""
 
+from collections.abc import Iterable
+from typing import Annotated
+
 from msgspec import Struct, field
 
+from efface.base.versions import since
 from efface.cluster.control import commands as c
 from efface.cluster.control.keyring import Keyring
 from efface.cluster.control.mirrors import Mirrors
@@ -25,6 +29,7 @@ class BundleState(Struct):
     moved_at: int = 0  # the position at which a move last began or ceased to switch
     mirrors: Mirrors = field(default_factory=Mirrors)
     binder_counts: dict[int, int] = {}  # by shard: the highest that its binder is known to have had
+    witnesses: Annotated[dict[int, dict[int, c.SetWitness]], since(7)] = {}  # by shard and term
 
     @property
     def placed_at(self) -> int:
@@ -44,6 +49,18 @@ class BundleState(Struct):
         if self.entry_keys.get(command.shard, b"") == command.replaces:
             self.entry_keys[command.shard] = command.public
             self.binders.setdefault(command.shard, position)
+
+    def change_witnesses(self, command: c.SetWitness | c.ForgetWitnesses) -> None:
+        its = self.witnesses.get(command.shard, {})
+        if isinstance(command, c.ForgetWitnesses):
+            self.witnesses[command.shard] = {term: named for term, named in its.items() if term >= command.term}
+        elif command.revision == (its[command.term].revision + 1 if command.term in its else 0):
+            self.witnesses[command.shard] = its | {command.term: command}
+
+    def accept_losses(self, shards: Iterable[int], version: int) -> None:
+        """They begin again from whatever the bundle has, so no later give-up need prove that it has more."""
+        if version >= 7:
+            self.witnesses |= {shard: {} for shard in shards}
 
     def may_be_copied(self, shard: int, term: int) -> bool:
         """Whether a binder that was last written in this term may have come with a copy."""

@@ -38,6 +38,7 @@ from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import Stored
 from efface.cluster.control import commands as c
 from efface.cluster.control.bundle import ANY_KEY
+from efface.cluster.control.state import ClusterState
 from efface.shard.facts.access import Access
 from efface.shard.replica import Replica
 
@@ -47,6 +48,18 @@ Edit = Callable[[Binder], Binder]
 
 def unchanged(binder: Binder) -> Binder:
     return binder
+
+
+def ends_of(
+    state: ClusterState, shard: int, binder: Binder, entries: dict[tuple[int, int], int]
+) -> dict[int, tuple[int, int]]:
+    """Its `ends`, with those of its own term and of these entries (`Unfolded.ends`)."""
+    ends = {}
+    for term, named in state.bundle.witnesses.get(shard, {}).items():
+        number, count = binder.ends.get(term, (0, 0))
+        found = (last for (generation, its), last in entries.items() if its == term and generation >= named.generation)
+        ends[term] = max([number, *found]), binder.count if term == binder.term else count
+    return ends
 
 
 class Writing:
@@ -281,6 +294,8 @@ class Binding:
         while tag is None:
             found = await self._take_over() if is_stale else self.held
             await self.log_key()
+            if not self.is_claimed and found.term < self._term:
+                found = replace(found, ends=ends_of(self._state, self._shard, found, {}))
             binder = edit(before := self.held if self.is_claimed else found)
             binder = replace(binder, entry_keys=self._with_spare(binder.entry_keys))
             count = max(before.count, found.count) + (binder.substance != before.substance)

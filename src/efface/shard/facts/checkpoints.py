@@ -14,11 +14,12 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, insist
 from efface.bundle.facts import Binder, Commit, Facts
 from efface.cluster.control.refills import needs_proof
-from efface.shard.facts.binding import Binding, unchanged
+from efface.shard.facts.binding import Binding, ends_of, unchanged
 from efface.shard.facts.carbons import Carbons, Leader
-from efface.shard.facts.completeness import NO_ENTRIES, Incomplete
+from efface.shard.facts.completeness import NO_BINDER, NO_ENTRIES, Incomplete, require_witnessed
 from efface.shard.facts.sealer import Sealer
 from efface.shard.facts.sheets import Sheets, united
+from efface.shard.facts.witnessing import Witnessing
 from efface.shard.replica import Replica
 
 CHECKPOINT_S = 6.0
@@ -34,6 +35,8 @@ class Cut(NamedTuple):
 
 
 class Source(Protocol):
+    witnessing: Witnessing
+
     @property
     def has_unfolded(self) -> bool: ...
 
@@ -135,6 +138,8 @@ class Checkpoints:
                 return replace(self._folded(listing(binder), cut.number, cut.commit), entry_keys=kept)
 
             await self._sheets.add(cut.facts, edit)
+            if self._carbons.are_needed:
+                await self._source.witnessing.tell(cut.number)
         cut.note_folded()
         self._sealer.note_checkpoint()
         self._doomed_keys.intersection_update(binding.held.entry_keys)
@@ -150,13 +155,19 @@ class Checkpoints:
             if self._has_earlier:
                 return
             earlier = await self._binding.earlier_entries()
-            if not earlier.is_whole and needs_proof(self._state, self._shard):  # the binder would keep the gap
-                raise Incomplete(NO_ENTRIES)
+            ends = ends_of(self._state, self._shard, self._binding.held, earlier.ends)
+            if needs_proof(self._state, self._shard):  # the binder would keep the gap
+                if not earlier.is_whole:
+                    raise Incomplete(NO_ENTRIES)
+                if self._binding.held.has_gap:
+                    raise Incomplete(NO_BINDER)
+                await self._primary.propose()  # a witness may have been recalled meanwhile
+                require_witnessed(self._state, self._shard, ends, self._term - 1)
             with self._binding.writing() as writing:
                 carbons = await self._carbons.file(writing, earlier.terms)
 
                 def edit(binder: Binder) -> Binder:
-                    binder = replace(binder, carbons=binder.carbons | dict.fromkeys(carbons))
+                    binder = replace(binder, carbons=binder.carbons | dict.fromkeys(carbons), ends=ends)
                     binder = replace(binder, has_gap=binder.has_gap or not earlier.is_whole)
                     return self._folded(binder, 0, earlier.last_commit(binder))
 

@@ -6,10 +6,11 @@ that is only cut off goes on writing until it is fenced, and anything may be dam
 
 from efface.base.errors import Unavailable
 from efface.bundle.facts import Binder
+from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
 from efface.shard.calls import ToShard
 from efface.shard.facts.access import Access
-from efface.shard.facts.binding import Binding
+from efface.shard.facts.binding import Binding, ends_of
 from efface.shard.replica import Replica
 
 AGAIN_S = 30.0  # after which what was missing is looked for again
@@ -17,6 +18,8 @@ NO_COPIES = "its writes were not being copied to the recovery bundle"
 NO_BINDER = "the recovery bundle has lost its checkpoint of the shard, or a part of that"
 NO_ENTRIES = "the recovery log is damaged, or a mirror that may have its last writes is away"
 NO_SNAPSHOT = "the snapshot that the copies of its writes build on is damaged, gone or was never taken"
+NO_WITNESS = "the node that knew how far its writes had come is away, or has restarted"
+WENT_BACK = "the recovery bundle or a mirror has gone back to a copy that lacks its last writes"
 DAMAGED = "a copy of its writes or deletions in the recovery bundle is damaged or gone"
 
 
@@ -44,17 +47,31 @@ def require_no_gap(state: ClusterState, shard: int, binder: Binder, snapshot: in
         raise Incomplete(NO_SNAPSHOT)
 
 
+def require_witnessed(state: ClusterState, shard: int, ends: dict[int, tuple[int, int]], through_term: int) -> None:
+    """The bundle must have come as far as it once had. Until version 7 nobody is told of that."""
+    if state.version < 7:
+        return
+    named = [its for term, its in state.bundle.witnesses.get(shard, {}).items() if term <= through_term]
+    if shard not in state.bundle.witnesses or any(its.node for its in named):
+        raise Incomplete(NO_WITNESS)
+    if not all(c.Saved(*ends[its.term]).covers(its.saved) for its in named):
+        raise Incomplete(WENT_BACK)
+
+
 async def find_gap(replica: Replica, access: Access, call: FindGap) -> str:
     """It changes nothing, and needs no key: the binder has each object's hash."""
     await replica.follower.reach(call.position)
-    binding = Binding(replica, access, replica.follower.propose)
+    state, binding = replica.state, Binding(replica, access, replica.follower.propose)
     binder, later = await binding.latest(call.shard)
     try:
-        require_no_gap(replica.state, call.shard, binder, call.snapshot)
+        require_no_gap(state, call.shard, binder, call.snapshot)
+        if not later.is_whole:
+            return NO_ENTRIES
+        require_witnessed(
+            state, call.shard, ends_of(state, call.shard, binder, later.ends), state.shards[call.shard].term
+        )
     except Incomplete as gap:
         return str(gap)
-    if not later.is_whole:
-        return NO_ENTRIES
     async for _, stored in binding.read(call.shard, sorted(binder.keys), binder):
         if not (stored and stored.data):
             return DAMAGED

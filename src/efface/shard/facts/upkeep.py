@@ -36,6 +36,7 @@ async def keep_facts(primary: Primary) -> None:
         await primary.facts.carbons.tidy(checkpoints.save)
         if primary.facts.carbons.are_needed:
             await primary.facts.binding.log_count()
+            await primary.facts.witnessing.tidy()
         await sheets.sort()
 
     async def follow_bundle() -> None:

@@ -1,5 +1,7 @@
 """Commands about the recovery bundle, and facts that are logged so that a restore keeps them."""
 
+from typing import ClassVar, NamedTuple
+
 from efface.base.config.settings import Member
 from efface.cluster.control.commands.base import Base
 
@@ -63,6 +65,40 @@ class EntryKey(Base):
     shard: int
     public: bytes
     replaces: bytes  # or a proposal that lands late would bring back a key that the binder has dropped
+
+
+class Saved(NamedTuple):
+    """How far a primary has come in the bundle, in its term."""
+
+    entry: int = 0  # with all before it
+    binder: int = 0  # its count
+
+    def joined(self, other: "Saved") -> "Saved":
+        return Saved(*map(max, self, other))
+
+    def covers(self, other: "Saved") -> bool:
+        return self.joined(other) == self
+
+
+class SetWitness(Base):
+    """The term has acknowledged nothing beyond `saved`, but for what this node has been told under this token."""
+
+    since: ClassVar[int] = 7
+    shard: int
+    term: int
+    revision: int  # it is void unless this is the term's next
+    saved: Saved
+    node: str  # empty for none
+    token: bytes
+    generation: int  # of the bundle, as the term began
+
+
+class ForgetWitnesses(Base):
+    """Those of earlier terms. The binder has all their writes again, and its count is logged."""
+
+    since: ClassVar[int] = 7
+    shard: int
+    term: int
 
 
 class RunsOn(Base):
@@ -141,6 +177,8 @@ RecoveryCommand = (
     | BinderMade
     | BinderKey
     | EntryKey
+    | SetWitness
+    | ForgetWitnesses
     | BundleAdopted
     | SetMirrors
     | RunsOn
