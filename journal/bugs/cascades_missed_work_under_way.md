@@ -20,7 +20,9 @@ A shard sweeps once for each deletion. So any text that was on its way during th
 
 **Tests.** `tests/simulation/test_cascade_races.py` and `test_retention_races.py`.
 
-**Left,** as argued and not shown:
+**Two more** were first only argued, and then shown in the simulation:
 
-- A snapshot can keep a summary whose record was first written, cited and swept while that slice was being saved.
-- A post has no floor under its time before a cluster's first night, and only an old one while `nightly_at` is empty and nothing runs.
+- A snapshot kept a summary whose record was first written, cited and swept while that slice was being saved. Such a record is saved after
+  the artifacts, so it now has those saved again too.
+- A post had no floor under its time before a cluster's first night. A primary now asks the voters for the time at its first post, and again
+  after an hour, and runs on by its monotonic clock. Logging the time each hour would have made idle clusters write for ever.

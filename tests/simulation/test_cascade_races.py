@@ -204,3 +204,41 @@ async def test_no_summary_returns_from_a_snapshot_that_was_being_saved_during_th
     await only_found(shop)
     await shop.serve()
     assert (await shop.ask("get_artifact", id="digest")).meta == {}
+
+
+@anywhere
+@simulated(shards=2)
+async def test_nor_one_of_a_record_that_came_and_went_while_it_was_being_saved(shop, is_remote):
+    await quoted(shop, is_remote)
+    await shop.store(summary("digest", ["other"], "clean"))
+    first = shop.world.etcd.state.tenants[shop.world.digests.tenant(shop.name)].shards
+    name = shop.named_in(first[is_remote], "new")
+    write, add = saving._Step.write_dependent, saving._Step._add
+    has_listed, has_posted, has_saved, has_swept = (asyncio.Event() for _ in range(4))
+
+    async def held_write(step):
+        if step._progress.dependent and step._section.shard == first[0]:
+            has_listed.set()
+            await has_posted.wait()
+        return await write(step)
+
+    async def held_add(step, item):
+        await add(step, item)
+        if item.body and item.body.id == "digest":
+            has_saved.set()
+            await has_swept.wait()
+
+    with patch.object(saving._Step, "write_dependent", held_write), patch.object(saving._Step, "_add", held_add):
+        taking = shop.world.spawn(shop.snapshot())
+        await reach("the listing", has_listed.is_set)
+        await shop.store(record(name, "ticket", revision=1))
+        await shop.store(summary("digest", [name, "other"], CARD))
+        has_posted.set()
+        await reach("the summary to be saved", has_saved.is_set)
+        await shop.store(deletion(name, revision=2))
+        await asyncio.sleep(3)
+        assert await shop.found(CARD) == ["old"]
+        has_swept.set()
+        snapshot = await taking
+    await shop.restore(snapshot)
+    await only_found(shop, "old")

@@ -3,9 +3,11 @@
 import asyncio
 from unittest.mock import patch
 
+import msgspec
 import pytest
 
 from efface.api import retention as r
+from efface.base.errors import Refused
 from efface.base.tasks import attempt
 from efface.shard.retention import expiring
 from tests.simulation.plain import record
@@ -52,6 +54,31 @@ async def test_an_artifact_ages_from_its_post_though_its_primarys_clock_was_wron
     pass_days(shop, 12)
     await run(shop)
     assert await shop.found(CARD) == []
+
+
+@pytest.mark.parametrize("has_posted", [False, True])
+@simulated()
+async def test_a_clock_that_is_behind_takes_no_answer_early_though_nothing_has_run_yet(shop, has_posted):
+    await shop.store(record("r", "text"))
+    if has_posted:
+        await shop.store(answer("first", "r", text="text"))
+    pass_days(shop, -999, primary := shop.shards[0].primary)
+    await shop.store(answer("a", "r"))
+    pass_days(shop, 999, primary)
+    await put(shop, artifacts_after_days=10)
+    assert (await run(shop), await shop.found(CARD)) == ((0, 0, 0, 0), ["a"])
+
+
+@simulated()
+async def test_rules_go_only_if_that_is_said(shop):
+    await shop.store(ticket("t", ago(1)))
+    await put(shop, RULE)
+    with pytest.raises(ValueError, match="`rules` is missing"):
+        msgspec.json.decode(b"{}", type=r.PutRetention)
+    with pytest.raises(Refused, match="`rules` is missing"):
+        await shop.ask("put_retention", r.PutRetention(artifacts_after_days=1))
+    assert (await shop.ask("get_retention")).rules == [RULE]
+    assert (await shop.ask("put_retention", {"rules": []})).rules == []
 
 
 @pytest.mark.parametrize("rules", [{"rules": [RULE]}, {"artifacts_after_days": 1}])

@@ -10,6 +10,7 @@ from efface.api.schemas import Filter, Id, Reply, Request, Time
 RULES = 16
 RULES_BYTES = 4096  # as JSON. Every process of the cluster holds every tenant's
 SUBJECT_AS_DIGEST = "(kept as a digest)"
+NEEDS_RULES = '`rules` is missing; give all that are to stay, or `"rules": []` to remove them'
 
 Days = Annotated[int, Meta(ge=1, le=36_500)]
 RunCursor = Annotated[str, Meta(max_length=1 << 16, description="The `next` of the previous reply.")]
@@ -50,13 +51,15 @@ class RunRetention(Request):
 
 
 class PutRetention(Request):
-    """Replaces all of the tenant's rules, and ends a pause. An empty object removes them.
+    """Replaces all of the tenant's rules, and ends a pause. `"rules": []` removes them.
+
+    `rules` may be left out only beside `artifacts_after_days`, and only if the tenant has none.
 
     `artifacts_after_days`: delete each artifact without a recipe so long after its last post.
 
     `dry_run`: store nothing, and count what a run would delete now. `paged` and `cursor` are then as for a run."""
 
-    rules: Annotated[list[Rule], Meta(max_length=RULES)] = msgspec.field(default_factory=list)
+    rules: Annotated[list[Rule], Meta(max_length=RULES)] | UnsetType = UNSET
     artifacts_after_days: Days | None = None
     dry_run: bool = False
     paged: bool = False
@@ -65,6 +68,10 @@ class PutRetention(Request):
     def __post_init__(self) -> None:
         if (self.paged or self.cursor is not None) and not self.dry_run:
             raise ValueError("`paged` and `cursor` need `dry_run`")
+        if self.rules is UNSET:
+            if self.artifacts_after_days is None:
+                raise ValueError(NEEDS_RULES)
+            return
         if any(rule.filter and rule.filter.subject == SUBJECT_AS_DIGEST for rule in self.rules):
             raise ValueError("the cluster keeps no id of a rule's `subject`, so give that again")
         if len(msgspec.json.encode(self.rules)) > RULES_BYTES:

@@ -12,7 +12,7 @@ from efface.client import Client
 
 def _parse_rules(_ctx: click.Context, _param: click.Parameter, texts: tuple[str, ...]) -> list[Rule]:
     try:
-        return PutRetention([decode_json(text, Rule) for text in texts]).rules
+        return PutRetention([decode_json(text, Rule) for text in texts]).rules or []
     except (msgspec.DecodeError, ValueError) as error:
         shape = '{"field": "closed_at", "after_days": 730, "filter": {"meta": {"status": "closed"}}}'
         raise click.BadParameter(f"{error}. A rule looks like {shape}") from error

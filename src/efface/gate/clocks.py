@@ -1,15 +1,19 @@
 """A time of day that no single wrong clock can bring forward, for work that deletes by age."""
 
+import asyncio
+import math
 from typing import ClassVar
 
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import ANY, Address, Call
-from efface.base.tasks import attempt_all
+from efface.base.tasks import TaskGroup, attempt, now_s
 from efface.cluster.control.model import majority
 from efface.cluster.control.state import ClusterState
 
 ASK_S = 1.0
+CLOSE_MS = 10_000  # a majority whose clocks are this close waits for no other
+SET_S = 3600.0
 
 
 class ReadClock(Call[int]):
@@ -22,9 +26,36 @@ def serve_clock(env: Environment) -> None:
 
 async def agreed_ms(env: Environment, state: ClusterState) -> int:
     """The earliest time among a majority of the voters. It is the majority with the latest clocks that answers."""
-    voters = state.control
-    replies = await attempt_all(env.net.call(Address(node, "serve", ANY), ReadClock(), ASK_S) for node in voters)
-    times = sorted((each for each in replies if each is not None), reverse=True)
-    if len(times) < majority(len(voters)):
+    voters, times = state.control, list[int]()
+    needed = majority(len(voters))
+
+    async def ask(node: str) -> None:
+        times.append(await env.net.call(Address(node, "serve", ANY), ReadClock(), ASK_S))
+        times.sort(reverse=True)
+
+    async with TaskGroup() as group:
+        asked = {group.start(attempt(ask(node))) for node in voters}
+        while asked and not (len(times) >= needed and times[0] - times[needed - 1] <= CLOSE_MS):
+            _, asked = await asyncio.wait(asked, return_when=asyncio.FIRST_COMPLETED)
+        for task in asked:
+            task.cancel()
+    if len(times) < needed:
         raise Unavailable("a majority of the control nodes cannot be asked for the time")
-    return times[majority(len(voters)) - 1]
+    return times[needed - 1]
+
+
+class AgreedClock:
+    """Runs on from `agreed_ms` by the monotonic clock, whatever is done to this node's time of day."""
+
+    def __init__(self, env: Environment, state: ClusterState) -> None:
+        self._env, self._state, self._turn = env, state, asyncio.Lock()
+        self._read_ms, self._read_s = 0, -math.inf
+
+    async def set_if_due(self) -> None:
+        async with self._turn:
+            if now_s() > self._read_s + SET_S:
+                self._read_ms, self._read_s = await agreed_ms(self._env, self._state), now_s()
+
+    def now_ms(self) -> int:
+        """0 until it has been set."""
+        return self._read_ms and self._read_ms + int(1000 * (now_s() - self._read_s))

@@ -51,10 +51,12 @@ class Retaining(Front):
 
     async def put_retention(self, grant: s.Grant, tenant: str, request: r.PutRetention) -> r.RetentionSet:
         key, known = self._retained(tenant)
-        policy = Policy([self._stored(key, rule) for rule in request.rules], request.artifacts_after_days)
+        policy = Policy([self._stored(key, rule) for rule in request.rules or ()], request.artifacts_after_days)
         if request.dry_run:
             run = await self._run(key, known, policy, None, r.RunRetention(request.paged, request.cursor))
             return r.RetentionSet(*astuple(self.get_retention(tenant)), *astuple(run))
+        if request.rules is UNSET and self.get_retention(tenant).rules:
+            raise Refused(400, "invalid_request", r.NEEDS_RULES)
         sealed, follows = policy.seal(self.sealer), self.state.retention.changed_at(key)
         now_ms = await agreed_ms(self.env, self.state)
         await self.decide(c.SetRetention(key, known.sealed_name, follows, sealed, now_ms, grant.id))

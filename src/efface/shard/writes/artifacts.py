@@ -53,6 +53,8 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls
     if people := artifact_subjects.people_of(primary, call.drafts):
         await primary.facts.admit(call.tenant)
         kept = await hidden.ask_owners(primary, call.tenant, people)
+    if primary.state.version >= 7 and not all(draft.recipe or draft.deleted for draft in call.drafts):
+        await primary.clock.set_if_due()
     async with primary.publishing.turn(call.tenant, call.drafts[0].key):
         outcomes = await _publish_all(primary, call, fence, kept, bereft := list[bytes]())
     stored = [draft.key for draft, (status, _) in zip(call.drafts, outcomes, strict=False) if status == "stored"]
@@ -230,7 +232,7 @@ def _publish(
 
 def _minute_now_s(primary: Primary) -> int:
     """A clock that is far behind must not make a new artifact due for retention."""
-    return max(primary.env.wall_ms(), primary.state.retention.last_ms) // 60_000 * 60
+    return max(primary.env.wall_ms(), primary.clock.now_ms(), primary.state.retention.last_ms) // 60_000 * 60
 
 
 def _undoes_nothing(primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> bool:

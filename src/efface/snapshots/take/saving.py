@@ -190,7 +190,7 @@ class _Step:
                 for item in items:
                     if (head := item.head).kind is Kind.ARTIFACT and not citations.admit(head):
                         continue
-                    await self._add(item)
+                    await self._add_late(item)
                     has_artifacts |= bool(head.sources)
                     if head.kind is Kind.ARTIFACT and item.body:
                         parents.update(artifact_detail(item.body.detail).artifacts)
@@ -203,8 +203,14 @@ class _Step:
             async for items in self._live.items([key for key in await self._live.states() if key not in listed]):
                 for item in items:
                     if item.head.kind in (Kind.RECORD, Kind.REMOTE_RECORD) and self._late([item.head.key]):
-                        await self._add(item)
-        return not waiting
+                        await self._add_late(item)
+        return not (waiting or self._progress.may_follow_sweep)
+
+    async def _add_late(self, item: Item) -> None:
+        """A record that is saved after the artifacts may have been swept since. The next step saves those again."""
+        if item.head.kind in (Kind.RECORD, Kind.REMOTE_RECORD) and item.body and cascade_in(item):
+            self._progress.may_follow_sweep = True
+        await self._add(item)
 
     def _late(self, keys: Iterable[bytes]) -> list[bytes]:
         """Those that have come since the listing. The caller saves them."""
