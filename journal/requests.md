@@ -26,6 +26,9 @@ These were weighed against the code. Only those in bold were built.
 
 - **Somebody who is erased does not match.** Matching tombstones would give a second request her first erasure's state. But
   the trial's wrong erasure of her address is a tombstone too, and would make the request `complete` again.
+- **An earlier erasure may have taken the alias.** The request then missed that subject, and said `complete` while a purger still had her rows. Keeping the
+  alias until the certificate would need a second purge, and its digest in the log would stay for ever. So a request waits for all earlier erasures of
+  subjects in those of its tenants that use aliases. The price is that a stuck one there holds up a stranger's request, though not her certificates.
 - **Records are counted in a second call,** to the matched tenants' shards alone. In a spread tenant only one shard knows whose the alias is.
 - **A range that moves between two shards' answers** could hide her from both. Each shard lists the tenants whose ranges have changed
   since the request began, and only those are asked for again.

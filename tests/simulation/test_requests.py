@@ -239,6 +239,24 @@ async def test_its_state_is_that_of_its_least_advanced_erasure(shop):
     assert (states, (await shop.ask("get_request", id="DSR-1")).state) == (["complete", "verifying"], "verifying")
 
 
+@pytest.mark.parametrize(
+    ("aliases", "tenants", "state"),
+    [([ADA], "*", "verifying"), ([ADA], ["tenant"], "complete"), ([], "*", "complete")],
+)
+@simulated()
+async def test_it_waits_for_an_earlier_erasure_that_may_have_taken_the_alias(shop, aliases, tenants, state):
+    await (outside := shop.other("outside")).store(record("hers", "text", who="u1"))
+    await shop.store(record("hers", "text", who=ADA))
+    await alias(outside, "u1", *aliases)
+    await shop.ask("put_custodian", {"tenants": ["outside"]}, id="table")
+    assert (await outside.status_after(20, await outside.erase("u1"))).state == "verifying"
+    [own] = (await shop.ask("create_request", erasure(tenants=tenants))).erasures
+    assert (await shop.status_after(20, own)).state == "complete"
+    assert (await shop.ask("get_request", id="DSR-1")).state == state
+    await shop.ask("retire_custodian", {"abandon": True}, id="table")
+    await completed(shop)
+
+
 @pytest.mark.parametrize("limit", [1, 3, 100])
 @anywhere
 @simulated(shards=2)

@@ -1,6 +1,6 @@
 """Calls about erasures: from a coordinator to its node's stores and caches, and from serving processes to it."""
 
-from typing import Any, Generic
+from typing import Any, ClassVar, Generic
 
 from efface.api import schemas as s
 from efface.api.periods import Span
@@ -45,6 +45,13 @@ class GetStates(ToLedger[list[tuple[s.State, bool | None]]]):
     """Each one's state and, if it is complete, whether it found anything."""
 
     erasures: list[bytes]
+
+
+class FindUnfinished(ToLedger[list[bytes]]):
+    """The tenants with an unfinished erasure, from before that position, of a subject who may have had aliases."""
+
+    since: ClassVar[int] = 7
+    before: int
 
 
 class MayHaveLost(ToLedger[tuple[bool, int | None]]):

@@ -97,6 +97,7 @@ class StatusQueries:
         self._event_cursors = Cursors("events", self._event_at)
         self._env.net.handle(calls.MayHaveLost, self._may_have_lost)
         self._answer(calls.GetStates, self._states)
+        self._answer(calls.FindUnfinished, self._unfinished)
         self._answer(calls.TookRecords, lambda call: {each: self._took_records(each) for each in call.erasures})
         self._answer(calls.GetErasure, self._get)
         self._answer(calls.FindErasures, self._find_each)
@@ -179,6 +180,13 @@ class StatusQueries:
     def _states(self, call: calls.GetStates) -> list[tuple[s.State, bool | None]]:
         rows = (self._find(erasure, None) for erasure in call.erasures)
         return [(STATES[row.state], self._found(row)) for row in rows]
+
+    def _unfinished(self, call: calls.FindUnfinished) -> list[bytes]:
+        query = """SELECT tenant, max(position) FROM batches INDEXED BY open_batches WHERE state < 3 AND position < ?
+            AND EXISTS (SELECT 1 FROM erasures WHERE number >= id AND number < id + count AND kind = ?)
+            GROUP BY tenant"""
+        rows: Any = self._db.execute(query, (call.before, c.TARGET_KINDS.index("subject")))
+        return [tenant for tenant, last in rows if last > self._state.aliased_at.get(tenant, last)]
 
     def _found(self, row: Row) -> bool | None:
         shards, counts = self._state.tenants[row.tenant].shards, [*row.counts.values(), row.records or 0]

@@ -21,7 +21,7 @@ from efface.base.spellings import names_several
 from efface.base.tasks import attempt, attempt_all_for_client, now_s, paced
 from efface.cluster.control import commands as c
 from efface.cluster.control.requests import TAKEN, Logged
-from efface.erasure.calls import GetStates
+from efface.erasure.calls import FindUnfinished, GetStates
 from efface.proof.documents import rfc3339
 from efface.server.erasing import Erasing
 from efface.server.front import not_found
@@ -80,6 +80,10 @@ class Requests(Erasing):
         known = await self.ensure_tenant(key, self.sealer.seal_name(tenant), 0)
         subject, name = self.names.digest(key, "subject", request.subject), self.names.spelling(key, request.subject)
         aliases = stored_digests(self.digests, key, request.aliases)
+        if aliases and not known.gone:
+            if key not in self.state.aliased_at:
+                await self.follower.propose(c.UsesAliases(key))
+            await self.follower.bundled(self.state.aliased_at[key])
         deadline_s = now_s() + MOVED_S
         while not known.gone:
             if (shard := known.writer_of(hidden_key(subject))) is not None:
@@ -142,6 +146,8 @@ class Requests(Erasing):
         matches = {key: b"".join(sorted(its)) for key, its in sorted(matched.subjects.items())}
         counts = await self._count_records(at, matches), len(matched.near), unknown
         opened = opening(matches, *counts, self._may_have_missed(keys))
+        if opened.kind == "erasure" and matches:
+            opened.awaits = await self._with_unfinished_erasures(keys)
         erasures = await self._erasures(opened, matched, request.subjects) if opened.kind == "erasure" else []
         await self.decide(opened, *erasures)
 
@@ -153,6 +159,20 @@ class Requests(Erasing):
                 matched.subjects.setdefault(key, {})[digest] = name
         if matched.count > limits.REQUEST_MATCHES:
             raise _too_many()
+
+    async def _with_unfinished_erasures(self, keys: list[bytes] | None) -> tuple[bytes, ...] | None:
+        """A subject's aliases go when she is blocked, so nobody can tell whether a requested id was among them."""
+        if not self.state.aliased_at or (keys is not None and self.state.aliased_at.keys().isdisjoint(keys)):
+            return ()
+        found = set(await self.ask_coordinator(FindUnfinished(self.state.position, None, self.state.position + 1)))
+        awaited = sorted(found if keys is None else found.intersection(keys))
+        return tuple(awaited) if len(awaited) <= limits.REQUEST_MATCHES else None
+
+    async def _awaits_erasures(self, logged: Logged) -> bool:
+        if (awaited := logged.request.awaits) == ():
+            return False
+        found = await self.ask_coordinator(FindUnfinished(self.state.position, None, logged.position))
+        return bool(found) if awaited is None else not set(awaited).isdisjoint(found)
 
     async def _keys_of(self, listed: list[str] | None) -> tuple[list[bytes] | None, int]:
         """Of the listed tenants that have held data, and how many have not."""
@@ -263,6 +283,8 @@ class Requests(Erasing):
             await self._outlast_predecessor(position)
             states = await self.ask_coordinator(GetStates(self.state.position, None, erasures))
             state = min((each for each, _ in states), key=get_args(s.State).index)
+            if state == "complete" and await self._awaits_erasures(logged):
+                state = "verifying"
         return r.RequestStatus(
             id=request.id,
             type=request.kind,

@@ -75,6 +75,7 @@ class StateFields(Keyring, Struct):
     arrivals: dict[int, dict[bytes, Arrival]] = {}  # by shard and tenant
     clock_ms: int = 0  # by which markers age. It may lose time, and never gains any (shard/writes/markers.py)
     retention: Annotated[Retention, since(7)] = msgspec.field(default_factory=Retention)
+    aliased_at: Annotated[dict[bytes, int], since(7)] = {}  # by tenant: the position before its first alias
 
     def note(self, shard: int, event: Event, nodes: Iterable[str]) -> None:
         self.shards[shard] = self.shards[shard].after(event, nodes)

@@ -54,6 +54,7 @@ Command = (
     | upgrade.UpgradeCommand
     | retention.RetentionCommand
     | requests.OpenRequest
+    | requests.UsesAliases
 )
 
 # No restore or fork may take these back.

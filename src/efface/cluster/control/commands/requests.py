@@ -1,4 +1,4 @@
-"""The command that records a privacy request."""
+"""Commands for privacy requests."""
 
 from typing import ClassVar, Literal
 
@@ -20,3 +20,12 @@ class OpenRequest(Base):
     unknown_tenants: int
     may_have_missed: bool  # a loss or an outside store may hide a match
     is_rescued: bool = False  # from a fork, so the log may have this id already
+    # The tenants in which an unfinished erasure may have taken a requested id as an alias. None stands for all.
+    awaits: tuple[bytes, ...] | None = ()
+
+
+class UsesAliases(Base):
+    """Before a tenant's first alias is stored."""
+
+    since: ClassVar[int] = 7
+    tenant: bytes
