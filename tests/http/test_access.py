@@ -27,6 +27,7 @@ FOLLOWING = {
     "delays",
     "remains",
     "get_request",
+    "look_up_request",
 }
 LOOKUPS = {"look_up_record", "look_up_artifact", "look_up_phrases"}
 CUSTODIANS = {"list_custodians", "get_custodian"}
@@ -63,6 +64,8 @@ BODIES = {
     "create_token": {"role": "read", "tenant": "own"},
     "put_aliases": {"subject": "u", "aliases": [], "revision": 1},
     "create_request": {"id": "case", "type": "access", "subjects": ["u"], "tenants": "*"},
+    "look_up_request": {"id": "case"},
+    "look_up_request_data": {"id": "case"},
     "take_key": {"key": "0" * 64},
     "rotate_keys": {"authority": {"public_key": "", "sealed_key": ""}, "admissions": {}},
     "finish_upgrade": {"version": 7},
@@ -119,6 +122,8 @@ async def test_a_custodians_token_reaches_only_its_own_work_and_lineage(site):
         ("audit", ("GET", "/v1/erasures?tenant=other", b"")),
         ("audit", ("POST", "/v1/lookup/erasures", b'{"tenant": "other"}')),
         ("audit", ("POST", "/v1/lookup/certificates", b'{"tenant": "other", "reference": "case"}')),
+        ("audit", ("POST", "/v1/lookup/request", {"tenant": "other", "id": "case"})),
+        ("admin", ("POST", "/v1/lookup/request/data", {"tenant": "other", "id": "case"})),
         ("erase", ("POST", "/v1/tenants/own/erasures", {"targets": [{"subject": "u"}, {"everything": True}]})),
     ],
 )

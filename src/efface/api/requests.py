@@ -128,6 +128,14 @@ class DataPage(Owner):
     limit: Annotated[int, Meta(ge=1, le=limits.BATCH)] = 100
 
 
+class RequestLookup(Owner, kw_only=True):
+    id: Reference
+
+
+class DataLookup(DataPage, kw_only=True):
+    id: Reference
+
+
 class DataRecord(StoredRecord, kw_only=True):
     """`shared`: it names somebody else too."""
 

@@ -4,6 +4,7 @@ import { inPlainWords } from "./words.js";
 
 const TOKEN = "efface-token";
 const FILTER = "efface-filter";
+const REQUEST = "efface-request";
 const UNSETTLED = "efface-unsettled";
 const POLL_MS = 2000;
 const PATIENCE_MS = 60_000;
@@ -22,6 +23,13 @@ export const session = {
   set filter(filter) {
     sessionStorage.setItem(FILTER, JSON.stringify(filter));
   },
+  /** The `id` and `tenant` of the privacy request that was last shown. The cluster keeps both for good. */
+  get request() {
+    return JSON.parse(sessionStorage.getItem(REQUEST));
+  },
+  set request(request) {
+    sessionStorage.setItem(REQUEST, JSON.stringify(request));
+  },
   /** How many erasures are on their way, or have a report of their failure that nobody has dismissed. */
   get unsettled() {
     return Number(sessionStorage.getItem(UNSETTLED));
@@ -39,10 +47,10 @@ async function send(path, patienceMs, options = {}) {
     throw new Error("This node does not answer. Try again, or open the console on another node.");
   });
   if (response.ok) return response;
-  const message = (await response.json().catch(() => null))?.error?.message;
+  const { message, code } = (await response.json().catch(() => null))?.error ?? {};
   if (!message) throw new Error(`A proxy answered in place of the node, with HTTP ${response.status}.`);
   if (response.status === 401 && token && token === session.token) dispatchEvent(new Event("token-refused"));
-  throw Object.assign(new Error(inPlainWords(message)), { status: response.status, refused: response.status < 500 });
+  throw Object.assign(new Error(inPlainWords(message)), { code, status: response.status, refused: response.status < 500 });
 }
 
 /** The name goes in the query, since a browser or a proxy would resolve `..` and `/` in a path. */
@@ -50,8 +58,10 @@ export const tenantPath = (tenant, rest) => `/v1/tenants/-/${rest}?${new URLSear
 
 export const get = async (path) => (await send(path, POLL_PATIENCE_MS)).json();
 
-export const post = async (path, body, patienceMs = PATIENCE_MS) =>
-  (await send(path, patienceMs, { method: "POST", body: JSON.stringify(body) })).json();
+export const post = async (path, body, patienceMs) => JSON.parse(await postForText(path, body, patienceMs));
+
+export const postForText = async (path, body, patienceMs = PATIENCE_MS) =>
+  (await send(path, patienceMs, { method: "POST", body: JSON.stringify(body) })).text();
 
 /** Saves the reply's exact bytes. */
 export const download = async (path, filename) => save(await (await send(path, PATIENCE_MS)).blob(), filename);

@@ -2,6 +2,7 @@
 
 import { get, poll } from "./api.js";
 import { badge, card, el, name, notice, refresh, table } from "./dom.js";
+import { may } from "./roles.js";
 import { count, duration, number } from "./words.js";
 
 function workers({ waiting, unserved }) {
@@ -48,7 +49,7 @@ export function clusterPage({ grant, signal, watch }) {
       card("Nodes", table(["Name", "State", "Address", "Zone", "Control node"], rows)),
     );
   });
-  if (!grant.roles.some((role) => ["worker", "audit", "admin"].includes(role))) return [region];
+  if (!may(grant, "worker", "audit")) return [region];
   const unknown = card("Waiting jobs", el("p", {}, "Not known."));
   const countJobs = async () => refresh(jobs, jobsCard(await get("/v1/jobs/backlogs")));
   poll(signal, countJobs, (error) => error && refresh(jobs, unknown));

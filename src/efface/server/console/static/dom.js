@@ -41,6 +41,8 @@ export const field = (label, control, hint) =>
 export const input = (id, attributes = {}, tag = "input") =>
   el(tag, { id, autocomplete: "off", autocapitalize: "off", spellcheck: "false", ...attributes });
 
+export const textarea = (id, value, attributes) => Object.assign(input(id, attributes, "textarea"), { value: value ?? "" });
+
 export const select = (id, labels, chosen) =>
   el(
     "select",
@@ -67,6 +69,8 @@ export function table(headings, rows) {
   const body = el("tbody", {}, rows.map((cells) => row(cells, "td")));
   return el("div", { class: "scroll" }, el("table", {}, el("thead", {}, row(headings, "th")), body));
 }
+
+export const terms = (rows) => el("dl", {}, Object.entries(rows).map(([term, value]) => [el("dt", {}, term), el("dd", {}, value)]));
 
 export function focusHeading(region) {
   Object.assign(region.querySelector("h2"), { tabIndex: -1 }).focus();

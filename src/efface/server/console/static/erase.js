@@ -1,25 +1,25 @@
 // Requests erasures. What is sent is exactly what was previewed: any edit withdraws the preview.
 
-import { post, session, tenantPath } from "./api.js";
-import { action, answering, badge, card, checkbox, el, field, fill, focusHeading, input, name, notice, select, table, tenantInput, working } from "./dom.js";
+import { post, tenantPath } from "./api.js";
+import { action, answering, badge, card, checkbox, el, field, fill, focusHeading, input, name, notice, select, table, tenantInput, textarea } from "./dom.js";
 import { followErasures } from "./erasures.js";
 import { idList, idName, markedList } from "./lists.js";
-import { marked, sharedRecords, summariesNotice } from "./losses.js";
+import { lossBadges, marked, sharedRecords, summariesNotice } from "./losses.js";
 import { remains } from "./remains.js";
+import { may } from "./roles.js";
+import { dangerButton, guard, sendErasure } from "./sending.js";
 import { byLine, label, repeatsNotice, targetsIn } from "./targets.js";
 import { ERASABLE, NO_MATCH, count, number, spelledOut, time, unreadRows } from "./words.js";
 
 const ROWS_SHOWN = 200;
-const GUARD_MS = 1000;
 let listsMade = 0;
 
 export function erasePage({ grant, kept, reportLate }) {
-  const kinds = Object.entries(ERASABLE).filter(([kind]) => kind !== "everything" || grant.role === "admin");
+  const kinds = Object.entries(ERASABLE).filter(([kind]) => kind !== "everything" || may(grant));
   let draft = kept.erase ?? {}; // what the form holds, and the answer once that is `done`
   const tenant = tenantInput(grant, { required: true, value: draft.tenant });
   const kind = select("kind", Object.fromEntries(kinds), draft.kind);
-  const ids = input("ids", { required: true, rows: 4, disabled: kind.value === "everything" }, "textarea");
-  ids.value = draft.ids ?? "";
+  const ids = textarea("ids", draft.ids, { required: true, rows: 4, disabled: kind.value === "everything" });
   const reference = input("reference", { value: draft.reference });
   const outcome = el("div", {}, draft.done);
   const { ask, withdraw } = answering(outcome);
@@ -89,12 +89,6 @@ function earlierBatches(kept, outcome, redraw) {
     .map((batch) => card(batch.title, batch.show(), el("button", { onclick: dismiss(batch) }, "Dismiss")));
 }
 
-/** The new button may land under a pointer that is still clicking on the preview that it replaces. */
-function guard(button) {
-  button.disabled = true;
-  setTimeout(() => (button.disabled = false), GUARD_MS);
-}
-
 const isMiss = (reach) => !reach.erased && !reach.records && !reach.deleted_records && !reach.artifacts;
 
 function remark(id, reach, unread) {
@@ -103,11 +97,7 @@ function remark(id, reach, unread) {
   if (isMiss(reach) && unread) return badge(`may be in an unread store${/^\s|[\s,;]$/.test(id) ? ": note its ends" : ""}`, "warn");
   if (isMiss(reach) && /[,;]$/.test(id)) return badge(`no match: note the ${id.at(-1)} at its end`, "warn");
   if (isMiss(reach)) return badge(id === id.trim() ? "no match" : "no match: note its spaces", "warn");
-  return [
-    reach.deleted_records > 0 && badge(count(reach.deleted_records, "deleted record"), "plain"),
-    reach.shared_records > 0 && badge(`${number(reach.shared_records)} shared`, "warn"),
-    reach.lost_artifacts > 0 && badge(`${count(reach.lost_artifacts, "summary", "summaries")} lost`, "bad"),
-  ];
+  return lossBadges(reach);
 }
 
 function preview(targets, { results, total, unknown_tenant, unread_stores }) {
@@ -193,19 +183,14 @@ function confirmation(request, { results, unknown_tenant, unread_stores }, near,
   const declined = near.length > 0 && checkbox(true);
   const chosen = () => ((leave ? !leave.checked : anyway.checked || !matches.length) ? targets : matches);
   const caption = () => (typed ? "Erase the whole tenant" : `Erase ${count(chosen().length, "target")}`);
-  // The second click of a double click was aimed at whatever stood here before.
-  const button = el("button", { class: "danger", onclick: (event) => event.detail > 1 && event.preventDefault() }, caption());
+  const button = dangerButton(caption());
   const trouble = el("div");
 
   const onsubmit = action(trouble, async () => {
     if (typed && typed.value !== tenant) throw new Error("That is not the tenant's name. Nothing was erased.");
     const sent = chosen();
     const body = { targets: sent, reference, require_tenant: !unknown_tenant };
-    // An edit would take this form away, and the answer would then stand under ids that were never sent.
-    controls.disabled = own.disabled = true;
-    fill(trouble, working("Sending the erasure…"));
-    session.unsettled += 1;
-    try {
+    await sendErasure({ what: ["An erasure in ", name(tenant)], fieldsets: [controls, own], trouble, button, reportLate }, async () => {
       const reply = await post(tenantPath(tenant, "erasures"), body).catch(byLine(sent, draft.ids));
       const missed = sent.filter((target, index) => !(reply.erasures[index].found ?? matches.includes(target)));
       const unsent = sent === targets ? [] : targets.filter((_, index) => isMiss(results[index]));
@@ -215,16 +200,7 @@ function confirmation(request, { results, unknown_tenant, unread_stores }, near,
       if (targets.length > 1) (kept.batches ??= new Set()).add({ done: draft.done, title, show });
       kept.showBatches(); // the page may have been left and opened again meanwhile
       focusHeading(outcome);
-    } catch (error) {
-      const message = error.refused ? error.message : `The erasure may not have arrived, and is safe to send again. ${error.message}`;
-      const anonymous = error.refused ? "Your last erasure was refused, and erased nothing." : "Your last erasure may not have arrived. Sign in and send it again.";
-      if (!own.isConnected) reportLate(["An erasure in ", name(tenant), ` failed after you left its page. ${message}`], anonymous);
-      throw new Error(message);
-    } finally {
-      setTimeout(() => (session.unsettled -= 1)); // a reload ends the call too, but then no timer runs
-      controls.disabled = own.disabled = false;
-      button.focus();
-    }
+    });
   });
 
   const own = el(
@@ -251,7 +227,7 @@ function blocked({ tenant, reference }, erasures, missed, unsent, kept, unread) 
     ? [`The cluster knows no record of ${count(missed.length, "target")} yet. ${unreadRows(unread)} The erasure waits for that.`, "Blocked, and still to be looked for"]
     : [`No stored record matched ${count(missed.length, "target")}. ${NO_MATCH}`, "Blocked with no match"];
   const merged = ids.length < erasures.length && `Spellings of one id share an erasure, so there ${ids.length > 1 ? "are" : "is"} ${count(ids.length, "erasure")}. `;
-  const left = () => Object.assign(input(`left-out-${++listsMade}`, { readonly: true, rows: Math.min(unsent.length, 8) }, "textarea"), { value: unsent.map(label).join("\n") });
+  const left = () => textarea(`left-out-${++listsMade}`, unsent.map(label).join("\n"), { readonly: true, rows: Math.min(unsent.length, 8) });
   return [
     notice(found ? "good" : "plain", `Blocked ${count(erasures.length, "target")}: ${effect}. `, merged, follow),
     // The preview knows only what is stored now, so only an erasure's own page can say that there never was a record.

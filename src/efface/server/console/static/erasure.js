@@ -1,7 +1,7 @@
 // One erasure: its facts, its timeline, and what it waits for or else its proof.
 
 import { download, get } from "./api.js";
-import { action, badge, card, el, name, notice, refresh, table } from "./dom.js";
+import { action, badge, card, el, name, notice, refresh, table, terms } from "./dom.js";
 import { remains } from "./remains.js";
 import { NO_MATCH, STATES, TARGETS, outcome, time, timeLeft } from "./words.js";
 
@@ -51,7 +51,7 @@ function facts(erasure) {
     "Asked by token": el("span", { class: "code" }, erasure.requested_by),
     Due: `${time(erasure.due_at)} (${timeLeft(erasure)})`,
   };
-  return el("dl", {}, Object.entries(rows).map(([term, value]) => [el("dt", {}, term), el("dd", {}, value)]));
+  return terms(rows);
 }
 
 function timeline(erasure) {

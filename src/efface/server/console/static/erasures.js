@@ -1,7 +1,8 @@
 // The list of erasures, one page at a time, under the progress of all that match its tenant and reference.
 
-import { POLL_PATIENCE_MS, post, save, session } from "./api.js";
-import { action, badge, card, el, field, fill, input, name, notice, refresh, select, table, tenantInput, working } from "./dom.js";
+import { POLL_PATIENCE_MS, post, session } from "./api.js";
+import { caseFile } from "./case.js";
+import { action, badge, card, el, field, fill, input, name, notice, refresh, select, table, tenantInput } from "./dom.js";
 import { pageButton } from "./lists.js";
 import { STATES, TARGETS, count, number, outcome, time, timeLeft } from "./words.js";
 
@@ -52,7 +53,7 @@ export function erasuresPage({ grant, kept, watch }) {
       });
     refresh(
       list,
-      page.erasures.length ? rows(page.erasures) : el("p", { class: "empty" }, "No erasure matches."),
+      page.erasures.length ? erasureTable(page.erasures) : el("p", { class: "empty" }, "No erasure matches."),
       el(
         "div",
         { class: "pager" },
@@ -111,33 +112,6 @@ function filters(grant, { tenant, reference, state, first, last }, apply) {
   return el("form", { onsubmit }, el("div", { class: "row" }, fields, el("button", {}, "Filter")), note, trouble);
 }
 
-/** The certificates of every erasure under the reference, whatever else the filter says, as `efface verify` takes them. */
-function caseFile(grant, { tenant: filtered, reference }) {
-  const trouble = el("div");
-  const scope = (tenant) => ["the case ", name(reference), tenant ? [" in the tenant ", name(tenant)] : " in every tenant"];
-  async function saveCase(tenant) {
-    fill(trouble, working("Fetching the certificates…"));
-    const pages = [];
-    const unfinished = (error) => Promise.reject(error.status === 409 ? new Error("Some erasures of this case are not complete yet.") : error);
-    do pages.push(await post("/v1/lookup/certificates", { tenant, reference, format: "efface-case-2", cursor: pages.at(-1)?.next }).catch(unfinished));
-    while (pages.at(-1).next);
-    const certificates = pages.flatMap((page) => page.certificates);
-    if (!certificates.length) throw new Error("No erasure has this reference.");
-    if (pages.at(-1).lists[0].case.count !== certificates.length) throw new Error("This case gained an erasure meanwhile. Download it again.");
-    save(new Blob([JSON.stringify({ ...pages.at(-1), certificates })], { type: "application/json" }), "certificates.json");
-    const saved = certificates.length > 1 ? `all ${number(certificates.length)} certificates` : "the one certificate";
-    fill(trouble, notice("good", `Saved ${saved} of `, scope(tenant), "."));
-  }
-  const button = (tenant, ...label) => el("button", { onclick: action(trouble, () => saveCase(tenant)) }, label);
-  const whole = button(grant.tenant, "Download the certificates of ", name(reference));
-  return card(
-    "Proof",
-    el("p", {}, "One file holds ", scope(grant.tenant), ", whatever else the list is narrowed to."),
-    el("div", { class: "row" }, whole, grant.tenant === null && filtered && button(filtered, "Download only this tenant's")),
-    trouble,
-  );
-}
-
 export const erasureLink = ({ id }) => el("a", { id: `row-${id}`, class: "code", href: `#erasure?id=${id}` }, id.slice(0, 12));
 
 function progressBar(totals, all) {
@@ -154,7 +128,7 @@ function progressBar(totals, all) {
   ];
 }
 
-function rows(erasures) {
+export function erasureTable(erasures) {
   return table(
     ["Erasure", "State", "Tenant", "Target", "Removed", "Reference", "Blocked", "Time"],
     erasures.map((erasure) => [

@@ -1,7 +1,7 @@
 // Finds the erasure of each person or record, and changes nothing.
 
 import { post, tenantPath } from "./api.js";
-import { answering, badge, card, el, field, fill, input, name, notice, select, table, tenantInput } from "./dom.js";
+import { answering, badge, card, el, field, fill, name, notice, select, table, tenantInput, textarea } from "./dom.js";
 import { erasureLink, stateOf } from "./erasures.js";
 import { idName } from "./lists.js";
 import { byLine, label, repeatsNotice, targetsIn } from "./targets.js";
@@ -17,7 +17,7 @@ export function findPage({ grant, kept }) {
   const last = kept.find ?? {};
   const tenant = tenantInput(grant, { required: true, value: last.tenant });
   const kind = select("kind", { subject: TARGETS.subject, record: TARGETS.record }, last.kind);
-  const ids = Object.assign(input("ids", { required: true, rows: 4 }, "textarea"), { value: last.ids ?? "" });
+  const ids = textarea("ids", last.ids, { required: true, rows: 4 });
   const result = el("div", { "aria-live": "polite" });
   const { ask, withdraw } = answering(result);
 

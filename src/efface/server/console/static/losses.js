@@ -10,6 +10,12 @@ export function sharedRecords({ records, shared_records: shared }) {
   return `${number(shared)} of ${count(records, "record")} ${isOrAre(shared)} shared and ${goes} whole.`;
 }
 
+export const lossBadges = (reach) => [
+  reach.deleted_records > 0 && badge(count(reach.deleted_records, "deleted record"), "plain"),
+  reach.shared_records > 0 && badge(`${number(reach.shared_records)} shared`, "warn"),
+  reach.lost_artifacts > 0 && badge(`${count(reach.lost_artifacts, "summary", "summaries")} lost`, "bad"),
+];
+
 export function summariesNotice({ artifacts, lost_artifacts: lost, lost_shared_artifacts: mixed }) {
   const ofAll = (some) => `${number(some)} of ${count(artifacts, "summary", "summaries")}`;
   const sentences = [

@@ -9,17 +9,21 @@ import { erasuresPage, listAfterReload } from "./erasures.js";
 import { findPage } from "./find.js";
 import { watchHealth } from "./health.js";
 import { lineagePage } from "./lineage.js";
+import { requestPage } from "./request.js";
+import { requestsPage } from "./requests.js";
+import { may } from "./roles.js";
 
 const WRONG_ROLE = "The console needs a token with the erase, audit or admin role.";
-const UNSETTLED = "An erasure that you sent before the reload has failed, or may not have arrived. Look for it under Find, or send it again.";
+const UNSETTLED = "An erasure that you sent before the reload has failed, or may not have arrived. Look for it under Find or Requests, or send it again.";
 
-const isOneOf = (...roles) => (grant) => grant.roles.some((role) => roles.includes(role));
-const isOfficer = isOneOf("erase", "audit", "admin");
+const isOfficer = (grant) => may(grant, "erase", "audit");
 
 const PAGES = {
   erasures: { title: "Erasures", show: erasuresPage, allows: isOfficer },
   erasure: { title: "Erasure", show: erasurePage, allows: isOfficer, under: "erasures" },
-  erase: { title: "New erasure", show: erasePage, allows: isOneOf("erase", "admin") },
+  erase: { title: "New erasure", show: erasePage, allows: (grant) => may(grant, "erase") },
+  requests: { title: "Requests", show: requestsPage, allows: isOfficer },
+  request: { title: "Request", show: requestPage, allows: isOfficer, under: "requests" },
   find: { title: "Find", show: findPage, allows: isOfficer },
   lineage: { title: "Lineage", show: lineagePage, allows: isOfficer },
   cluster: { title: "Cluster", show: clusterPage, allows: (grant) => grant.tenant === null },
@@ -27,7 +31,7 @@ const PAGES = {
 
 const [main, nav, account, late] = ["main", "nav", "#account", "#late"].map((selector) => document.querySelector(selector));
 let grant = null;
-let kept = { erasures: listAfterReload() }; // what the pages remember, until the user signs out
+let kept = { erasures: listAfterReload(), request: session.request }; // what the pages remember, until the user signs out
 let shown = new AbortController();
 
 function open(title) {

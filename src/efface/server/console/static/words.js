@@ -12,6 +12,8 @@ export const ERASABLE = { subject: "Person", record: "Record", everything: "Whol
 
 export const TARGETS = { ...ERASABLE, redaction: "Redaction" };
 
+export const REQUEST_TYPES = { access: "Access: hand over the data", erasure: "Erasure" };
+
 export const NO_MATCH = "The id may be mistyped, or its records were deleted or may have gone with someone else's erasure.";
 
 export const unreadRows = (stores) => `Rows of ${stores.join(", ")} are unread if they came after its purger last read it, or if it never has.`;
@@ -48,8 +50,14 @@ const REWORDINGS = [
   [/^Expected `str` of length <= (\d+) - at (`.*`)$/, "$2 is longer than $1 characters."],
   [/^Expected `array` of length <= (\d+) - at (`.*`)$/, (_, most, what) => `${what} has more than ${number(Number(most))} lines.`],
   [/^(.*) - at (`.*`)$/, "$2: $1"],
-  [/`(?:\$\.)?targets\[(\d+)\][^`]*`/, (_, index) => `target ${Number(index) + 1}`],
-  [/`(?:\$\.)?targets`/, "the list of ids"],
+  [/`(?:\$\.)?(?:targets|subjects)\[(\d+)\][^`]*`/, (_, index) => `target ${Number(index) + 1}`],
+  [/`(?:\$\.)?(?:targets|subjects)`/, "the list of ids"],
+  [/`(?:\$\.)?tenants\[\d+\]`/, "a tenant's name"],
+  [/^For all tenants, give .*/i, "For all tenants, leave the list of tenants empty."],
+  [/`(?:\$\.)?tenants`/, "the list of tenants"],
+  [/^give `id`.*/, "Give a case number."],
+  [/`(?:\$\.)?id`/, "the case number"],
+  [/; list one$/, ". Give one tenant."],
   [/`(?:\$\.)?(?:subject|record)`/, "the id"],
   [/`(?:\$\.)?(tenant|reference)`/, "the $1"],
   [/^./, (letter) => letter.toUpperCase()],
