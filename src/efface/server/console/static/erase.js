@@ -86,7 +86,7 @@ function earlierBatches(kept, outcome, redraw) {
   return [...(kept.batches ?? [])]
     .filter((batch) => batch.done !== outcome.firstChild)
     .reverse()
-    .map((batch) => card(batch.title, batch.show(), el("button", { onclick: dismiss(batch) }, "Dismiss")));
+    .map((batch) => card(batch.title, batch.show("Follow this earlier batch"), el("button", { onclick: dismiss(batch) }, "Dismiss")));
 }
 
 const isMiss = (reach) => !reach.erased && !reach.records && !reach.deleted_records && !reach.artifacts;
@@ -194,9 +194,9 @@ function confirmation(request, { results, unknown_tenant, unread_stores }, near,
       const reply = await post(tenantPath(tenant, "erasures"), body).catch(byLine(sent, draft.ids));
       const missed = sent.filter((target, index) => !(reply.erasures[index].found ?? matches.includes(target)));
       const unsent = sent === targets ? [] : targets.filter((_, index) => isMiss(results[index]));
-      const show = () => blocked(request, reply.erasures, missed, unsent, kept, unread_stores);
+      const show = (link) => blocked(request, reply.erasures, missed, unsent, kept, unread_stores, link);
       const title = ["Blocked earlier in ", name(tenant), reference && [", under ", name(reference)], `, at ${time(Date.now())}`];
-      fill(outcome, (draft.done = card("Blocked", show())));
+      fill(outcome, (draft.done = card("Blocked", show("Follow the purge"))));
       if (targets.length > 1) (kept.batches ??= new Set()).add({ done: draft.done, title, show });
       kept.showBatches(); // the page may have been left and opened again meanwhile
       focusHeading(outcome);
@@ -217,10 +217,10 @@ function confirmation(request, { results, unknown_tenant, unread_stores }, near,
   return el("form", { onsubmit, onchange: () => fill(button, caption()), class: "confirm" }, own);
 }
 
-function blocked({ tenant, reference }, erasures, missed, unsent, kept, unread) {
+function blocked({ tenant, reference }, erasures, missed, unsent, kept, unread, link) {
   const ids = [...new Set(erasures.map((erasure) => erasure.id))];
   const to = ids.length > 1 ? { href: "#erasures", onclick: () => followErasures(kept, { tenant, reference }) } : { href: `#erasure?id=${ids[0]}` };
-  const follow = el("a", to, ids.length > 1 && !reference ? "See all of this tenant's erasures" : "Follow the purge");
+  const follow = el("a", to, ids.length > 1 && !reference ? "See all of this tenant's erasures" : link);
   const found = missed.length < erasures.length;
   const effect = found ? "no search or read returns the data any more" : "whatever arrives later is refused";
   const [doubt, heading] = unread.length
