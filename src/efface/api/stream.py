@@ -1,4 +1,4 @@
-"""The wire format of a search stream, which carries many searches at once on one connection (docs/stream.md)."""
+"""The wire format of a search stream, which carries many searches on one connection (docs/internals/stream.md)."""
 
 import struct
 
