@@ -28,7 +28,7 @@ From seven nodes up, a primary tells its witness the last entry with none missin
 - Once a shard is seen to be lost, its witness is recalled and its last word is logged. So does the primary of an idle shard, within 90 s. The proof reads only the log.
 - A give-up needs the last word of each term, and a bundle that reaches it. The binder keeps where each earlier term was found to end, since
   a new primary's first writes would otherwise cover the hole. Those terms are forgotten once it has copied their writes again.
-- An operator's give-up or a restore accepts the loss, and clears the shard's witnesses.
+- An operator's give-up accepts the loss, and status warns if the bundle falls short of a witness. A restore clears them all.
 
 ## Cost
 

@@ -256,6 +256,22 @@ async def test_a_bundle_that_goes_back_by_one_write_proves_nothing(shop, goes_by
         await waits_for_its_replicas(shop, machines, completeness.WENT_BACK)
 
 
+@pytest.mark.parametrize("goes_back", [False, True])
+@simulated(nodes=7)
+async def test_an_operator_who_gives_the_shard_up_is_warned_of_an_older_bundle(shop, goes_back):
+    await begin(shop)
+    older = dict(shop.bundle.objects)
+    await shop.store(record("last", "text"))
+    shop.lose(*shop.shards[0].holders)
+    if goes_back:
+        put_back(shop.bundle, older)
+    await shop.give_up_first_shard()
+    await shop.store(record("new", "other"))
+    await asyncio.sleep(5)
+    assert await shop.found("text") == (["early"] if goes_back else ["early", "last"])
+    assert any("has lost copies of writes" in each for each in (await shop.ask("cluster")).warnings) == goes_back
+
+
 @simulated(bundle_mirrors="/mirror", **SEVEN)
 async def test_a_mirror_that_goes_back_proves_nothing(shop):
     await begin(shop)

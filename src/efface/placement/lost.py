@@ -77,7 +77,7 @@ class LostShards:
         self._lost_s = {n: self._lost_s.get(n, 0) + LOOK_S for n in range(len(state.shards)) if self.has(n)}
         if health.leads and self._follower.booted:
             gone = {name for name in self._down() if health.away_s[name] >= REGROUP_AFTER_S}
-            await attempt_all(recall(self._follower, named) for named in self._witnesses_of_the_lost())
+            await attempt_all(map(self._recall_witnesses, sorted({*self._lost_s, *state.losses.unproven})))
             await attempt_all(self._regroup(n) for n in state.losses.write_sets if is_lost(state, n, gone))
             await attempt_all(
                 self._refill_without(n, refill.snapshot, gone)
@@ -91,16 +91,14 @@ class LostShards:
                 )
             await self._end_refills_from_nothing()
 
-    def _witnesses_of_the_lost(self) -> list[c.SetWitness]:
-        """Those that are up. They are asked at once, since they forget all if they restart."""
+    async def _recall_witnesses(self, number: int) -> None:
+        """At once, since they forget all if they restart. A primary that is up keeps its own."""
         state, down = self._state, self._down()
-        return [
-            named
-            for number in {*self._lost_s, *state.losses.unproven}
+        await attempt_all(
+            recall(self._follower, named)
             for named in state.bundle.witnesses.get(number, {}).values()
-            if named.node and named.node not in down
-            if number in self._lost_s or named.term < state.shards[number].term
-        ]
+            if named.node and named.node not in down and (self.has(number) or named.term < state.shards[number].term)
+        )
 
     async def _give_up_the_long_lost(self) -> None:
         """It waits as long as a restart may take, since a load from the snapshot takes longer still."""
@@ -228,6 +226,7 @@ class LostShards:
                 raise Refused(409, "too_few_nodes", problem)
             epoch, copies = state.shards[number].epoch, tuple(n for n in self._copies(number) if n not in keyless)
             await self._require_up(sorted({*homes, *copies} - self._health.away_s.keys()))
+            await self._recall_witnesses(number)
             command = c.GiveUp(number, epoch, homes, best_snapshot(state, number), call.by, copies, call.request)
             position = await self._follower.propose(command)
             if state.losses.reloaded_at.get(number) != position:

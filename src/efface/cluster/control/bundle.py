@@ -1,6 +1,5 @@
 """What the cluster state knows of the recovery bundle."""
 
-from collections.abc import Iterable
 from typing import Annotated
 
 from msgspec import Struct, field
@@ -30,6 +29,7 @@ class BundleState(Struct):
     mirrors: Mirrors = field(default_factory=Mirrors)
     binder_counts: dict[int, int] = {}  # by shard: the highest that its binder is known to have had
     witnesses: Annotated[dict[int, dict[int, c.SetWitness]], since(7)] = {}  # by shard and term
+    accepted_terms: Annotated[dict[int, int], since(7)] = {}  # by shard: the last that was given up with no proof
 
     @property
     def placed_at(self) -> int:
@@ -57,10 +57,15 @@ class BundleState(Struct):
         elif command.revision == (its[command.term].revision + 1 if command.term in its else 0):
             self.witnesses[command.shard] = its | {command.term: command}
 
-    def accept_losses(self, shards: Iterable[int], version: int) -> None:
-        """They begin again from whatever the bundle has, so no later give-up need prove that it has more."""
+    def accept_loss(self, shard: int, through_term: int, version: int) -> None:
+        """It begins again from whatever the bundle has, so no later give-up need prove that it has more."""
         if version >= 7:
-            self.witnesses |= {shard: {} for shard in shards}
+            self.accepted_terms[shard] = through_term
+            self.witnesses.setdefault(shard, {})
+
+    def note_restore(self, shards: int, version: int) -> None:
+        if version >= 7:
+            self.witnesses, self.accepted_terms = {shard: {} for shard in range(shards)}, {}
 
     def may_be_copied(self, shard: int, term: int) -> bool:
         """Whether a binder that was last written in this term may have come with a copy."""

@@ -109,7 +109,7 @@ def give_up(state: StateFields, command: c.GiveUp) -> None:
     state.reload([command.shard])
     if not command.is_lossless:
         state.retention.pause(state.tenants, command.shard, state.position)
-        state.bundle.accept_losses([command.shard], state.version)
+        state.bundle.accept_loss(command.shard, shard.term, state.version)
     unproven = state.losses.unproven.pop(command.shard, None)
     if command.is_lossless:
         _begin_proof(state, command, shard, unproven.whole if unproven else shard.trusted)

@@ -16,7 +16,7 @@ from efface.bundle.facts import Binder, Commit, Facts
 from efface.cluster.control.refills import needs_proof
 from efface.shard.facts.binding import Binding, ends_of, unchanged
 from efface.shard.facts.carbons import Carbons, Leader
-from efface.shard.facts.completeness import NO_BINDER, NO_ENTRIES, Incomplete, require_witnessed
+from efface.shard.facts.completeness import NO_BINDER, NO_ENTRIES, Incomplete, lacks_accepted_writes, require_witnessed
 from efface.shard.facts.sealer import Sealer
 from efface.shard.facts.sheets import Sheets, united
 from efface.shard.facts.witnessing import Witnessing
@@ -163,6 +163,8 @@ class Checkpoints:
                     raise Incomplete(NO_BINDER)
                 await self._primary.propose()  # a witness may have been recalled meanwhile
                 require_witnessed(self._state, self._shard, ends, self._term - 1)
+            if lacks_accepted_writes(self._state, self._shard, ends):
+                self._carbons.note_loss()
             with self._binding.writing() as writing:
                 carbons = await self._carbons.file(writing, earlier.terms)
 

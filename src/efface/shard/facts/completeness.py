@@ -51,11 +51,22 @@ def require_witnessed(state: ClusterState, shard: int, ends: dict[int, tuple[int
     """The bundle must have come as far as it once had. Until version 7 nobody is told of that."""
     if state.version < 7:
         return
-    named = [its for term, its in state.bundle.witnesses.get(shard, {}).items() if term <= through_term]
+    accepted = state.bundle.accepted_terms.get(shard, -1)
+    named = [its for term, its in state.bundle.witnesses.get(shard, {}).items() if accepted < term <= through_term]
     if shard not in state.bundle.witnesses or any(its.node for its in named):
         raise Incomplete(NO_WITNESS)
-    if not all(c.Saved(*ends[its.term]).covers(its.saved) for its in named):
+    if _falls_short(ends, named):
         raise Incomplete(WENT_BACK)
+
+
+def lacks_accepted_writes(state: ClusterState, shard: int, ends: dict[int, tuple[int, int]]) -> bool:
+    """Whether an operator has given the shard up with a bundle that is known to have gone back."""
+    accepted = state.bundle.accepted_terms.get(shard, -1)
+    return _falls_short(ends, [its for term, its in state.bundle.witnesses.get(shard, {}).items() if term <= accepted])
+
+
+def _falls_short(ends: dict[int, tuple[int, int]], named: list[c.SetWitness]) -> bool:
+    return not all(c.Saved(*ends[its.term]).covers(its.saved) for its in named)
 
 
 async def find_gap(replica: Replica, access: Access, call: FindGap) -> str:
