@@ -15,7 +15,7 @@ from efface.server.front import Front
 from tests.set_up import need
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import restore_folders
-from tests.simulation.scripted import losing_writes, reach, simulated, within
+from tests.simulation.scripted import losing_writes, reach, simulated, within, without_interim_snapshots
 from tests.simulation.test_after_give_ups import lose_and_give_up
 
 OLD, SAME_SIZE, LARGER = "m.0", "m.1", "m.2"
@@ -347,6 +347,7 @@ async def test_a_range_that_moves_to_a_shard_that_has_finished_is_waited_for(sho
 
 
 @losing_writes()
+@without_interim_snapshots()
 @each_size
 @pytest.mark.parametrize("loss", ["restore", "give-up"])
 def test_a_snapshot_from_before_a_change_that_has_ended_brings_no_old_vector_back(loss, model):
@@ -361,6 +362,7 @@ def test_a_snapshot_from_before_a_change_that_has_ended_brings_no_old_vector_bac
         else:
             shop.lose(*shop.shards[0].members)
             await shop.give_up_first_shard()
+            assert shop.world.etcd.state.snapshots.given_up[0].snapshot == snapshot
         await reach("the records to be back", lambda: attempt(shop.has_text("r0", "ticket")))
         await asyncio.sleep(5)
         assert await search(shop, model) == (set(), True)
