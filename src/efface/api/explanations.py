@@ -2,6 +2,7 @@
 
 from efface.api.schemas import WriteReason, WriteStatus
 
+HELD = "a legal hold keeps this record and its text, so nothing was changed; send it again after the release"
 UNORDERED = (
     "nothing was stored: this would replace or undo another write, and might be the older of the two. Send `seen` "
     'beside the items, or give a record a `revision` or `if_version`. With "seen": "*", the last to arrive wins'

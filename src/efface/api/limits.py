@@ -67,6 +67,10 @@ REQUEST_SUBJECTS = 16  # each is looked up in every tenant
 REQUEST_TENANTS = 10_000  # that are listed by name
 REQUEST_MATCHES = 1000  # their erasures share one entry of the log
 
+# Legal holds, in one tenant
+HOLDS = 1000
+DEFERRALS = 100_000  # each target counts once for each reference
+
 # Stores outside the cluster
 ROW_KEY_LETTERS = 64
 GATE_KEYS = 10_000

@@ -111,6 +111,13 @@ def _asked(command: c.Command) -> Line | None:
         case c.OpenRequest():
             detail = f"{command.kind}, reference {command.id}, matched in {_counted(len(command.matches), 'tenant')}"
             return Line(command.by, "request", detail, command.sealed_tenant)
+        case c.PlaceHold():
+            return Line(command.by, "place_hold", command.id, command.sealed_name)
+        case c.ReleaseHold():
+            return Line(command.by, "release_hold", command.id, command.sealed_name)
+        case c.Defer():
+            reference = f", reference {command.reference}" if command.reference else ""
+            return Line(command.by, "defer", _counted(len(command.targets), "target") + reference, command.sealed_name)
         case c.AddToken():
             roles = " and ".join([command.role, *command.other_roles])
             expiry = "" if command.expires_ms is None else f", expires {rfc3339(command.expires_ms)}"
@@ -183,6 +190,11 @@ def _took_effect(command: c.Command, state: ClusterState) -> bool:
             )
         case c.SetRetention():
             return state.retention.changed_at(command.tenant) == state.position
+        case c.PlaceHold():
+            hold = state.holds.get(command.tenant, command.hold)
+            return hold is not None and (hold.position, hold.fingerprint) == (state.position, command.fingerprint)
+        case c.ReleaseHold():
+            return state.holds.released.get(command.hold) == state.position
         case c.DeleteSnapshot():
             return command.id not in snapshots.by_id
         case c.MoveArchive():

@@ -1,6 +1,7 @@
 """Evidence for a privacy officer: a person's erasure, and all the certificates of a case."""
 
 from efface.api import schemas as s
+from efface.base.errors import Refused
 from efface.base.tasks import paced
 from efface.erasure import calls
 from efface.server.erasing import Erasing
@@ -20,8 +21,10 @@ class Evidence(Erasing):
 
     async def certificates(self, grant: s.Grant, request: s.CaseQuery) -> s.Case:
         query = s.ErasureQuery(request.cursor, request.limit, tenant=request.tenant, reference=request.reference)
-        page = await self.list_erasures(grant, query)
         asker, reference = self._asker(grant, request.tenant), query.reference or ""
+        if self.state.holds.deferred_at and self.tombstones.guards.is_deferring(reference, asker[1], asker[0]):
+            raise Refused(409, "held", "a legal hold defers an erasure with this reference, so its case is not whole")
+        page = await self.list_erasures(grant, query)
         is_listed = request.format == "efface-case-2"
         asked = (calls.GetCertificate(*asker, bytes.fromhex(erasure.id), is_listed) for erasure in page.erasures)
         case = s.Case(request.format, reference, [await self.ask_coordinator(call) for call in asked], page.next)

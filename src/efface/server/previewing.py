@@ -14,6 +14,7 @@ from efface.base.near import sought_forms, sought_in_text
 from efface.base.net.rpc import Address, Call
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt, attempt_all_for_client, paced
+from efface.cluster.control.guards import LATEST
 from efface.cluster.control.model import Tenant
 from efface.erasure.calls import MayHaveLost, TookRecords
 from efface.erasure.cursors import bad_cursor, foreign_cursor
@@ -41,6 +42,9 @@ class Previewing(Front):
                 self.names.check_asked(key, target.subject, f"`targets[{len(questions)}].subject`")
                 questions.append(self._question(key, target))
         reaches = await self.survey(at, key, questions, lists=grant.has_any(("erase",)))
+        held = await self.held_by(key, [question.target for question in questions])
+        for question, reach in zip(questions, reaches.results, strict=True) if held else ():
+            reach.held_by = held.get(question.target, [])
         if erased := [place for place, reach in enumerate(reaches.results) if reach.erased]:
             asked, digests = [request.targets[place] for place in erased], [questions[place].target for place in erased]
             found = await self.doubted(key, asked, digests, await self.matched(key, digests))
@@ -50,6 +54,15 @@ class Previewing(Front):
             await self.follower.bundled(position := self.tombstones.newest(shown))
             await self.follower.unrivalled(position)
         return reaches
+
+    async def held_by(self, key: bytes, digests: list[bytes], but: bytes = b"") -> dict[bytes, list[str]]:
+        """The ids of the holds of each target whose erasure must be deferred."""
+        found, active = dict[bytes, list[str]](), self.state.holds.active
+        if key in active:
+            async for some in paced(digests, 4 * TARGETS_A_STEP):
+                held = self.tombstones.guards.held_by(self.state, key, some, LATEST, but)
+                found |= {digest: sorted(active[key][hold].id for hold in holds) for digest, holds in held.items()}
+        return found
 
     def _question(self, tenant: bytes, target: s.Target) -> calls.Question:
         question = calls.Question(self.names.digest(tenant, target.kind, target.name))

@@ -23,6 +23,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.requests import TAKEN, Logged
 from efface.erasure.calls import FindUnfinished, GetStates
 from efface.proof.documents import rfc3339
+from efface.server.deferring import Asked
 from efface.server.erasing import Erasing
 from efface.server.front import not_found
 from efface.server.naming import several_people
@@ -149,7 +150,7 @@ class Requests(Erasing):
         if opened.kind == "erasure" and matches:
             opened.awaits = await self._with_unfinished_erasures(keys)
         erasures = await self._erasures(opened, matched, request.subjects) if opened.kind == "erasure" else []
-        await self.decide(opened, *erasures)
+        await self.log_erasures(erasures, opened)
 
     async def _add_unfinished_erasures(self, matched: _Matched) -> None:
         """A request is not complete before those are. Alone they are no match, since it would block nobody."""
@@ -244,9 +245,9 @@ class Requests(Erasing):
         ]
         return [s.Match(tenant, name or None) for tenant, name in sorted(pairs)]
 
-    async def _erasures(self, request: c.OpenRequest, matched: _Matched, asked: list[str]) -> list[c.Command]:
+    async def _erasures(self, request: c.OpenRequest, matched: _Matched, asked: list[str]) -> list[Asked]:
         """What is left of a subject with no address of her own is sought by the one that she was matched by."""
-        commands = list[c.Command]()
+        commands = list[Asked]()
         async for some in paced(request.matches.items(), NAMES_A_STEP):
             for key, packed in some:
                 known, digests, sought = self.state.tenants[key], list(unpack(packed)), dict[int, bytes]()
@@ -256,8 +257,7 @@ class Requests(Erasing):
                     if address := next(filter(None, map(partial(self.sought, key), [name, *aliases])), None):
                         sought[place] = b"" if address == digest else address
                 fields = key, known.sealed_name, packed, bytes([c.TARGET_KINDS.index("subject")]) * len(digests)
-                commands.append(c.Erase(*fields, request.id, request.by, known.subject_match, sought))
-                commands += await self._lowered(key, [s.Target(name) for name in names if name], digests)
+                commands.append(Asked(c.Erase(*fields, request.id, request.by, known.subject_match, sought), names))
         return commands
 
     async def get_request(self, request_id: str, owner: r.Owner) -> r.RequestStatus:
@@ -277,6 +277,13 @@ class Requests(Erasing):
         await self.follower.bundled(position)
         erasures = list(unpack(b"".join(request.matches.values()))) if request.kind == "erasure" else []
         state: r.RequestState = "complete" if request.matches else "unmatched"
+        held = set[bytes]()
+        for key in filter(self.state.holds.deferred_at.__contains__, request.matches if erasures else ()):
+            held.update(await self.settle_deferrals(key, list(unpack(request.matches[key])), request.id))
+            position = self.state.position
+        erasures = [digest for digest in erasures if digest not in held]
+        if held:
+            await self._outlast_predecessor(position)
         if erasures:
             if len(self.tombstones.among(erasures, self.state.position)) < len(erasures):
                 raise Unavailable("the request's erasures are being taken over from a fork of the control log")
@@ -288,11 +295,11 @@ class Requests(Erasing):
         return r.RequestStatus(
             id=request.id,
             type=request.kind,
-            state=state,
+            state="held" if held else state,
             found=True if request.matches else None if request.may_have_missed else False,
             records=request.records,
             erasures=[digest.hex() for digest in erasures],
-            held=0,
+            held=len(held),
             near=request.near,
             tenants=len(request.matches),
             unknown_tenants=request.unknown_tenants,

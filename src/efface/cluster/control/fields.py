@@ -11,6 +11,7 @@ from efface.cluster.control.absences import Absences
 from efface.cluster.control.admissions import Admissions
 from efface.cluster.control.bundle import BundleState
 from efface.cluster.control.holders import Event
+from efface.cluster.control.holds import Holds
 from efface.cluster.control.keyring import Keyring
 from efface.cluster.control.leases import Leases
 from efface.cluster.control.links import Links
@@ -76,6 +77,7 @@ class StateFields(Keyring, Struct):
     clock_ms: int = 0  # by which markers age. It may lose time, and never gains any (shard/writes/markers.py)
     retention: Annotated[Retention, since(7)] = msgspec.field(default_factory=Retention)
     aliased_at: Annotated[dict[bytes, int], since(7)] = {}  # by tenant: the position before its first alias
+    holds: Annotated[Holds, since(7)] = msgspec.field(default_factory=Holds)
 
     def note(self, shard: int, event: Event, nodes: Iterable[str]) -> None:
         self.shards[shard] = self.shards[shard].after(event, nodes)

@@ -15,7 +15,7 @@ from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.environment import Environment
 from efface.base.packed_rows import PackedRows
 from efface.cluster.control import commands as c
-from efface.cluster.control import redactions, requests
+from efface.cluster.control import guards, redactions, requests
 from efface.cluster.control.shared import sieve_of
 from efface.cluster.control.sieve import Sieve
 from efface.cluster.control.state import ClusterState
@@ -72,8 +72,8 @@ class LocalLog:
         self._db, self._sieve = db, sieve
         db.pragma("wal_autocheckpoint", WRITE_AHEAD_PAGES)
         db.pragma("journal_size_limit", WRITE_AHEAD_KEPT_BYTES)
-        db.execute(_SCHEMA + redactions.SCHEMA + requests.SCHEMA)
-        self.requests = requests.Requests(db)
+        db.execute(_SCHEMA + redactions.SCHEMA + requests.SCHEMA + guards.SCHEMA)
+        self.requests, self.guards, self._guard_index = requests.Requests(db), guards.Guards(db), guards.GuardIndex(db)
         self._entries = entries_in(db)
         self._entries.create_blocks()
 
@@ -99,6 +99,8 @@ class LocalLog:
                             erased.append(([digest for (digest,) in added], entry.position))
                             if isinstance(command, c.Redact):
                                 redactions.index(self._db, command, entry.position)
+                            elif command.tenant in self._guard_index.tenants:
+                                self._guard_index.note_erasure(command.tenant, *erased[-1])
                         case c.OpenRequest():
                             requests.index(self._db, command, entry)
                         case c.LogLowered():
@@ -115,6 +117,8 @@ class LocalLog:
                             self._db.executemany(_LOG_SUBJECT, _rows(command.subjects, logged_at))
                         case c.RetractSubjects():
                             self._db.executemany(_RETRACT_SUBJECT, _rows(command.subjects, command.seen))
+                        case _ if isinstance(command, c.HoldCommand):
+                            self._guard_index.add(command, entry)
         for some, position in erased:
             self._sieve.add(some, position)
 
@@ -199,6 +203,7 @@ class Tombstones:
     def __init__(self, db: apsw.Connection, sieve: Sieve = _NO_SIEVE) -> None:
         self._db, self._sieve, self.may_have = db, sieve, sieve.may_have
         self.redactions, self.requests = redactions.Redactions(db), requests.Requests(db)
+        self.guards = guards.Guards(db)
 
     @classmethod
     def of(cls, env: Environment) -> "Tombstones":

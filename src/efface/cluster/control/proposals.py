@@ -9,7 +9,7 @@ ever comes before it, and no proposal of a primary comes after the entry that en
 import asyncio
 import logging
 from collections import OrderedDict, deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
@@ -37,6 +37,7 @@ class Proposal(NamedTuple):
     may_move: bool = False
     term: Term | None = None
     sender: str | None = None  # the node that has forwarded it
+    is_rescued: bool = False  # from a fork, where its erasures were acknowledged. No hold can stop those
 
     @property
     def room(self) -> int:
@@ -59,7 +60,7 @@ class Proposals:
         self,
         is_over: Callable[[Term], bool],
         is_withdrawn: Callable[[str], bool],
-        objection: Callable[[Sequence[c.Command]], Refused | Unavailable | None],
+        objection: Callable[[Proposal], Refused | Unavailable | None],
     ) -> None:
         self._is_over, self._is_withdrawn, self._objection = is_over, is_withdrawn, objection
         self._queue: deque[Proposal] = deque()
@@ -77,13 +78,13 @@ class Proposals:
         may_move: bool,
         term: Term | None,
         sender: str | None = None,
+        is_rescued: bool = False,
     ) -> asyncio.Future[int]:
         if len(self._queue) >= QUEUED:
             raise Overloaded("too many changes wait for the control log")
-        self._queue.append(
-            Proposal(id, commands, size, deadline_s, asyncio.get_running_loop().create_future(), may_move, term, sender)
-        )
-        return self._queue[-1].position
+        position: asyncio.Future[int] = asyncio.get_running_loop().create_future()
+        self._queue.append(Proposal(id, commands, size, deadline_s, position, may_move, term, sender, is_rescued))
+        return position
 
     def note(self, entry: c.Entry) -> None:
         """Of every entry. An id is forgotten once each copy of its proposal is past its deadline."""
@@ -113,7 +114,7 @@ class Proposals:
                 proposal.position.set_result(landed[0])
             elif (term := proposal.term) and self._is_over(term):
                 proposal.position.set_exception(Refused(409, "conflict", f"shard {term.shard} has a newer primary"))
-            elif objection := self._objection(proposal.commands):
+            elif objection := self._objection(proposal):
                 proposal.position.set_exception(objection)
             elif now_s() < proposal.deadline_s:
                 due.append(proposal)

@@ -45,6 +45,7 @@ SELECT value, old FROM carray(?1) CROSS JOIN redactions ON erasure = value WHERE
 SELECT value, new FROM carray(?1) CROSS JOIN redactions ON redactions.rowid = {_LATEST.format("value")}
 """
 _NAMED = "SELECT new FROM carray(?1) CROSS JOIN redactions ON new = value WHERE position <= ?2"
+_RECORDS = "SELECT new, record FROM carray(?1) CROSS JOIN redactions ON new = value WHERE position <= ?2"
 _ERASURES = "SELECT erasure FROM carray(?1) CROSS JOIN redactions ON erasure = value WHERE position <= ?2"
 _DROPPED = "SELECT subject FROM carray(?1) CROSS JOIN dropped_subjects ON subject = value WHERE position <= ?2"
 _FLAGS = 1 << 20
@@ -97,6 +98,10 @@ class Redactions:
     def named(self, keys: Iterable[bytes], through: int) -> set[bytes]:
         """Those that a redaction has given to its record."""
         return {key for (key,) in self._rows(_NAMED, self._flagged(keys, through), through)}
+
+    def records(self, keys: Iterable[bytes], through: int) -> dict[bytes, bytes]:
+        """For each key that a redaction has given to its record, the digest of that record's id."""
+        return dict(self._rows(_RECORDS, self._flagged(keys, through), through))
 
     def among(self, erasures: Sequence[bytes], through: int) -> set[bytes]:
         """Those that are redactions."""

@@ -163,4 +163,4 @@ class Collector:
             ]
             for entry in rescued(sorted(forked, key=lambda entry: entry.position)):
                 log.critical("the recovery log has forked from the control log; keeping every tombstone of both")
-                await self._log.propose(entry.commands, here=True)
+                await self._log.take_over(entry.commands)

@@ -20,7 +20,7 @@ _FAILURES = {
 
 
 def describe() -> dict[str, Any]:
-    types = [schemas.Failure, *(kind for route in ROUTES for kind in (*_replies(route), route.body) if kind)]
+    types = [schemas.Failure, *(kind for route in ROUTES for kind in (*_replies(route), route.held_reply, route.body) if kind)]
     references, components = msgspec.json.schema_components(types, ref_template=_REF)
     schema_of = dict(zip(types, references, strict=True))
     for name in _reachable([schema_of[route.body] for route in ROUTES if route.body], components):
@@ -82,7 +82,7 @@ def _operation(route: Route, section: str, schema_of: dict[Any, dict[str, Any]])
     reply = {"oneOf": replies} if len(replies) > 1 else replies[0]
     success = {"description": "Done.", "content": {route.media.split(";")[0]: {"schema": reply}}}
     failures = ["4XX", "503"] if route.roles is None else _FAILURES
-    operation = {
+    operation: dict[str, Any] = {
         "operationId": route.name,
         "summary": route.summary,
         "description": _who_may_call(route),
@@ -91,6 +91,10 @@ def _operation(route: Route, section: str, schema_of: dict[Any, dict[str, Any]])
         "parameters": _parameters(route),
         "responses": {"200": success} | {status: {"$ref": f"#/components/responses/{status}"} for status in failures},
     }
+    if route.held_reply:
+        content = {JSON: {"schema": schema_of[route.held_reply]}}
+        held = {"202": {"description": "A legal hold defers some of it, which is not hidden.", "content": content}}
+        operation["responses"] = {"200": success} | held | operation["responses"]
     if route.body:
         required = route.body not in (schemas.Empty, schemas.TenantSettings)
         operation["requestBody"] = {"required": required, "content": {JSON: {"schema": schema_of[route.body]}}}

@@ -18,6 +18,7 @@ from efface.cluster.control import commands as c
 from efface.engine.catalog import BUCKETS, bucket_of
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS
 from efface.shard import calls
+from efface.shard.holding import Holding
 from efface.shard.jobs import changes, deleting
 from efface.shard.replication.primary import Primary
 from efface.shard.retention.policy import DAY_MS, Judge, Policy, Verdict
@@ -139,7 +140,7 @@ class Stretch:
         """By id. One that has changed since it was read waits for the next run."""
         primary, tenant, left = self._primary, self._tenant, list(versions)
         if self._changed_at is None:
-            self._count(deleted=len(versions))
+            self._count(deleted=len(versions) - (held := self._count_held(left)), held=held)
             return
         while left:
             await primary.propose()  # this process may have missed a change of the rules
@@ -151,11 +152,18 @@ class Stretch:
             seen = primary.last_seqno(primary.slice(tenant))
             call = calls.WriteRecords(*to, seen, calls.Earlier(), drafts, terms, [None] * len(left))
             statuses = [outcome and outcome[0] for outcome in (await write_records(primary, call)).outcomes]
-            self._count(deleted=statuses.count("stored"))
+            self._count(deleted=statuses.count("stored"), held=statuses.count("held"))
             if None in statuses or "unavailable" in statuses:
                 raise Unavailable("some of the tenant's expired records cannot be deleted now")
             fenced = [name for name, status in zip(left, statuses, strict=False) if status == "fenced"]
             left = fenced + left[len(statuses) :]
+
+    def _count_held(self, names: list[str]) -> int:
+        if self._tenant not in self._state.holds.active:
+            return 0
+        slice_, digest_of = self._primary.slice(self._tenant), self._primary.env.digests.of
+        keys = slice_.context.door.current_keys(self._tenant, [digest_of(self._tenant, "record", n) for n in names])
+        return len(Holding(slice_.context, self._tenant).kept(list(filter(None, map(slice_.catalog.alive, keys)))))
 
     async def _expire_artifacts(self, after: bytes, posted_by_ms: int) -> None:
         primary, tenant = self._primary, self._tenant

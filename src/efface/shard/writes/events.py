@@ -161,6 +161,14 @@ def replaces(before: Record, after: Record) -> bool:
     return after.shown not in (before.shown, before.shown | {CHUNKS: filled + own[len(filled) :]})
 
 
+def loses_text(before: Record, after: Record) -> bool:
+    """Whether a living record is deleted, or no longer has each of its chunks' texts, in their order."""
+    if LIFE not in before.values or LIFE not in after.values:
+        return LIFE in before.values
+    left = (chunk.text for chunk in after.values.get(CHUNKS, ()))
+    return not all(chunk.text in left for chunk in before.values.get(CHUNKS, ()))
+
+
 def digest_of(values: dict[Part, Any], subjects: Iterable[bytes]) -> bytes:
     """Tells a redaction's repeat from another one at the same revision. Vectors do not count."""
     content = {repr(part): _plain(part, value) for part, value in values.items() if value is not None}

@@ -43,6 +43,8 @@ class Needs:
         self._positions = dict.fromkeys([*self._relisted, *plan.shared], 0) | self._positions
         for key, last in plan.redacted.items():
             self.require(key, last.position)
+        for key in plan.guarded:
+            self.require(key, self._primary.state.holds.guarded_at[self._tenant])
         if self._rows:
             self._rows.unregistered += plan.unregistered
 

@@ -1,6 +1,6 @@
 """What some drafts of records would do to a slice as it is now. Making a plan changes nothing and waits for nothing."""
 
-from collections.abc import Container, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -14,10 +14,11 @@ from efface.engine.coverage import covers
 from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.facts.items import deletion_in, facts_of
+from efface.shard.holding import Guards, Holding
 from efface.shard.replication.primary import Primary
 from efface.shard.writes import lives
 from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
-from efface.shard.writes.events import CHUNKS, LIFE, Event, Record, Verdict, apply
+from efface.shard.writes.events import CHUNKS, LIFE, Event, Record, Verdict, apply, loses_text
 from efface.shard.writes.fence import Fence, without_content
 from efface.shard.writes.given_parts import with_parts
 from efface.shard.writes.pending import first_half
@@ -67,6 +68,7 @@ class Plan:
         self._forgotten = door.forgotten_subjects(heads)
         self._has_outside_rows = primary.state.outside.covers(tenant)
         self._counts_lives = primary.state.outside.counts_lives(tenant)
+        self._holding = Holding(self.slice.context, tenant) if tenant in primary.state.holds.active else None
         self._given: dict[bytes, list[Item]] = {}  # by record
         for item, _ in drafts:
             self._given.setdefault(item.head.key, []).append(item)
@@ -95,6 +97,7 @@ class Plan:
             if copy.seqno:
                 self._encode(key, copy)
         self.widened = list(self._halves)
+        self.unguarded = self._unguarded(self._holding) if self._holding else {}  # the log must have them first
 
     @property
     def keys(self) -> list[bytes]:
@@ -167,6 +170,16 @@ class Plan:
     def widens_uncommitted(self) -> bool:
         return bool(self.gained) and self._primary.is_uncommitted(self.gained)
 
+    def _unguarded(self, holding: Holding) -> Guards:
+        old_keys = {new: old for old, new in self.rekeyed.items()}
+        heads = (item.head for item in self.changed.values() if not item.head.deleted)
+        return holding.unguarded({self._id_digest(old_keys.get(head.key, head.key)): head for head in heads})
+
+    @property
+    def guarded(self) -> Iterable[bytes]:
+        """The held records that it changes."""
+        return self._holding.kept([item.head for item in self.changed.values()]) if self._holding else ()
+
     def unlinked(self, since: int) -> dict[bytes, bytes]:
         """The new subjects that the log must link to their records first. An older link may be on its way out."""
         if not self.gained or self._tenant.shards[0] == self.slice.shard:
@@ -223,6 +236,8 @@ class Plan:
             unconditional = Draft(sent.item, replace(terms, if_version=None))
             refusal = self._fence.conflict(id_digest, known, copy.writes, terms.write_digest, refusal[1] or 0)
             refusal = refusal or copy.refusal(unconditional, event, verdict, after, is_covered=False)
+        if self._holding and self._is_held(self._holding, copy, sent, verdict, after, refusal):
+            return "held", None
         if is_covered and terms.register:
             self.unregistered.append(head)
         if terms.register and self._is_in_doubt(copy, event.revision, terms, refusal):
@@ -239,6 +254,21 @@ class Plan:
         else:
             self._accept(copy, after, sent, event, is_write=verdict == "stored" and not terms.register)
         return copy.outcome(sent, verdict)
+
+    def _is_held(
+        self, holding: Holding, copy: WorkingCopy, sent: Draft, verdict: Verdict, after: Record, refusal: calls.Outcome | None
+    ) -> bool:
+        """Whether a hold stops what would be done otherwise. A purger deletes a row that names an erased subject."""
+        head, status, subjects = sent.item.head, refusal and refusal[0], b"".join(copy.subjects)
+        if sent.terms.register and status in ("erased", "has_erased_subject"):
+            others = b"".join(subject for subject in unpack(head.subjects) if subject not in self._erased)
+            subjects = subjects * copy.is_living + others
+            is_at_stake = copy.is_living or bool(others and not copy.record)
+        elif status:
+            is_at_stake = copy.is_living and status == "merged"
+        else:
+            is_at_stake = copy.is_living and (verdict == "redacted" or loses_text(copy.record or Record(), after))
+        return is_at_stake and bool(holding.keeping({self._id_digest(head.key): subjects}))
 
     def _is_alone(self, sent: Draft) -> bool:
         """Whether it is a plain write or deletion of a new record, which has no other event to be ordered with."""

@@ -17,6 +17,7 @@ from efface.bundle.tail import link_of as link_of
 from efface.cluster.control.commands import (
     admin,
     erasures,
+    holds,
     keys,
     nodes,
     recovery,
@@ -30,6 +31,7 @@ from efface.cluster.control.commands import (
 from efface.cluster.control.commands.admin import *
 from efface.cluster.control.commands.base import *
 from efface.cluster.control.commands.erasures import *
+from efface.cluster.control.commands.holds import *
 from efface.cluster.control.commands.keys import *
 from efface.cluster.control.commands.nodes import *
 from efface.cluster.control.commands.recovery import *
@@ -53,6 +55,7 @@ Command = (
     | snapshots.SnapshotCommand
     | upgrade.UpgradeCommand
     | retention.RetentionCommand
+    | holds.HoldCommand
     | requests.OpenRequest
     | requests.UsesAliases
 )
@@ -67,6 +70,11 @@ Irrevocable = (
     | erasures.ListLives
     | erasures.LogLowered
     | nodes.SetVersion
+    | holds.PlaceHold
+    | holds.Guard
+    | holds.HoldInForce
+    | holds.ReleaseHold
+    | holds.Defer
     | requests.OpenRequest
 )
 

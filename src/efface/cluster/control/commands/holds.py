@@ -1,0 +1,86 @@
+"""Commands for legal holds, and for the erasures that they defer (journal/holds.md)."""
+
+from typing import ClassVar, NamedTuple
+
+from efface.cluster.control.commands.base import Base
+
+
+class PlaceHold(Base):
+    """It does nothing if the log has had this hold, unless it is rescued from a fork."""
+
+    since: ClassVar[int] = 7
+    tenant: bytes
+    sealed_name: bytes
+    hold: bytes  # the digest of its id
+    id: str
+    fingerprint: bytes  # a keyed digest of its targets
+    targets: bytes  # but for those that are erased already
+    owners: dict[bytes, bytes]  # of the targets that are aliases. The hold takes them too
+    whole: bytes  # the digest of `everything`, which every hold guards
+    at_ms: int
+    by: str
+    is_rescued: bool = False
+
+
+class Guard(Base):
+    """The ids and subjects of held records. No erasure of one is appended until the hold is released."""
+
+    since: ClassVar[int] = 7
+    tenant: bytes
+    hold: bytes
+    digests: bytes
+    is_rescued: bool = False
+
+
+class HoldInForce(Base):
+    """Every shard has guarded its records."""
+
+    since: ClassVar[int] = 7
+    tenant: bytes
+    hold: bytes
+
+
+class ReleaseHold(Base):
+    since: ClassVar[int] = 7
+    tenant: bytes
+    sealed_name: bytes
+    hold: bytes
+    id: str
+    by: str
+
+
+class DeferredTarget(NamedTuple):
+    digest: bytes
+    kind: int  # these two as in `Erase`
+    sought: bytes | None
+    lowered: bytes  # as in `LogLowered`
+
+
+class Defer(Base):
+    """These targets are to be erased once no hold guards them."""
+
+    since: ClassVar[int] = 7
+    tenant: bytes
+    sealed_name: bytes
+    targets: list[DeferredTarget]
+    reference: str | None
+    by: str
+
+
+class UnheldErased(Base):
+    """Those records of these deferred subjects that no hold kept at position `seen` are erased."""
+
+    since: ClassVar[int] = 7
+    tenant: bytes
+    subjects: bytes
+    seen: int
+
+
+class EndDeferrals(Base):
+    """Each `Erase` of the tenant in this entry ends the deferral with its target and reference."""
+
+    since: ClassVar[int] = 7
+    tenant: bytes
+
+
+HoldCommand = PlaceHold | Guard | HoldInForce | ReleaseHold | Defer | UnheldErased | EndDeferrals

@@ -1,0 +1,183 @@
+"""Placing, listing and releasing legal holds (journal/holds.md)."""
+
+import heapq
+from typing import NoReturn
+
+from msgspec.structs import astuple
+
+from efface.api import holds as h
+from efface.api import limits
+from efface.api import schemas as s
+from efface.api.requests import checked_id
+from efface.base.aliases import alias_digest
+from efface.base.digests import united, unpack
+from efface.base.errors import Refused, Unavailable
+from efface.base.read_index import ReadIndex
+from efface.base.tasks import attempt, attempt_all_for_client, every, paced
+from efface.cluster.control import commands as c
+from efface.cluster.control.holds import Hold
+from efface.erasure.cursors import bad_cursor
+from efface.proof.documents import rfc3339
+from efface.server.erasing import Erasing
+from efface.server.front import not_found
+from efface.server.naming import DEFAULT_MATCH
+from efface.server.previewing import TARGETS_A_STEP
+from efface.shard.holding import FindOwners, Found, GuardRecords
+from efface.shard.routing import across_moves, ask_primary
+
+LEFT_S = 10.0  # a call that is still at work is given so long, before a voter finishes for it
+
+
+class Holds(Erasing):
+    async def put_hold(
+        self, grant: s.Grant, tenant: str, hold_id: str, request: h.NewHold, at: ReadIndex
+    ) -> h.PlacedHold:
+        self.state.require_version(7, "a legal hold")
+        key, hold_id, asked = self.tenant_key(tenant), _checked(hold_id), s.Erase(request.targets)
+        asked.reference, hold = hold_id, self.digests.of(key, "hold", hold_id)
+        await self._check_targets(key, asked)
+        await self._check_reference(asked, "the hold's id")
+        await self._check_capitals(key, asked)
+        await self._digests_of(key, asked)  # it may refuse
+        if key not in self.state.tenants:  # as for an erasure
+            await self.follower.propose(c.PutTenant(key, self.sealer.seal_name(tenant), 0, 0, DEFAULT_MATCH))
+        digests = await self._digests_of(key, asked)
+        fingerprint = self.digests.of(key, "hold", b"".join(sorted(set(digests))).hex())
+        if not (self.state.holds.get(key, hold) or hold in self.state.holds.released):
+            await self.refuse_if_erased(grant)
+            if len(self.state.holds.active.get(key, ())) >= limits.HOLDS:
+                raise Refused(413, "too_many_holds", f"this tenant has {limits.HOLDS:,} holds; release some first")
+            owners = await self._owners(at, key, request.targets, digests)
+            targets = b"".join(sorted({*digests} - self._erased_among(key, digests)))
+            named = key, self.state.tenants[key].sealed_name, hold, hold_id, fingerprint
+            whole = self.names.digest(key, "everything")
+            await self.decide(c.PlaceHold(*named, targets, owners, whole, self.env.wall_ms(), grant.id))
+        if (await self._unreleased(key, hold)).fingerprint != fingerprint:
+            raise Refused(409, "hold_differs", "a hold with this id has other targets; place another for more")
+        found = await self._bring_into_force(key, hold)
+        shown = self._shown(key, hold, await self._unreleased(key, hold), self.tombstones.guards.breached())
+        matched, owners_of = {digest for each in found for digest in each.matched}, self.tombstones.guards.owners(hold)
+        matched |= {alias for alias, its in owners_of.items() if not matched.isdisjoint(unpack(its))}
+        if is_known := bool(self.state.tenants[key].shards):
+            matched.add(self.names.digest(key, "everything"))
+        erased = self._erased_among(key, digests).union(*(each.erased for each in found)).difference(owners_of)
+        return h.PlacedHold(
+            *astuple(shown),
+            already_erased=[n for n, digest in enumerate(digests) if digest in erased],
+            unmatched=[n for n, digest in enumerate(digests) if digest not in matched and digest not in erased],
+            unknown_tenant=not is_known,
+        )
+
+    def _erased_among(self, key: bytes, digests: list[bytes]) -> set[bytes]:
+        return set(digests) if self.state.tenants[key].gone else self.tombstones.among(digests, self.state.position)
+
+    async def _owners(
+        self, at: ReadIndex, key: bytes, targets: list[s.Target], digests: list[bytes]
+    ) -> dict[bytes, bytes]:
+        aliases, found = list[tuple[bytes, bytes]](), dict[bytes, bytes]()
+        async for some in paced(zip(targets, digests, strict=True), TARGETS_A_STEP):
+            aliases += ((digest, alias_digest(self.digests, key, each.name)) for each, digest in some if each.subject)
+        if aliases and (known := self.living(key)):
+            for answer in await self._ask_all(at, known, FindOwners, key, [alias for _, alias in aliases]):
+                for (digest, _), owners in zip(aliases, answer, strict=True):
+                    if owners:
+                        found[digest] = united(found.get(digest, b""), owners)
+        return found
+
+    async def _unreleased(self, key: bytes, hold: bytes) -> Hold:
+        if known := self.state.holds.get(key, hold):
+            return known
+        await self.follower.bundled(self.state.position)
+        raise Refused(409, "hold_released", "the hold with this id has been released; give another id")
+
+    async def _bring_into_force(self, key: bytes, hold: bytes) -> list[Found]:
+        known = self.state.tenants[key]
+
+        async def ask() -> list[Found]:
+            shards = () if known.gone else known.shards
+            answers = await attempt_all_for_client(ask_primary(self.follower, n, GuardRecords, key, hold) for n in shards)
+            if silent := [str(shard) for shard, answer in zip(shards, answers, strict=True) if answer is None]:
+                problem = f"shard {', '.join(silent)} has yet to guard its records"
+                raise Unavailable(f"{problem}, so the hold is not yet in force; send it again")
+            found = [answer for answer in answers if answer is not None]
+            await self.follower.reach(max((each.position for each in found), default=0))
+            return found
+
+        found = await across_moves(self.follower, known, ask)
+        await self.decide(c.HoldInForce(key, hold))
+        return found
+
+    def _shown(self, key: bytes, hold: bytes, known: Hold, breached: set[bytes]) -> h.Hold:
+        deferred = self.tombstones.guards.count_deferred(key, hold, known.has_everything)
+        tenant = self.sealer.open_name(self.state.tenants[key].sealed_name)
+        return h.Hold(known.id, tenant, rfc3339(known.placed_ms), deferred, known.is_in_force, hold in breached)
+
+    async def list_holds(self, request: h.HoldsQuery) -> h.Holds:
+        self.state.require_version(7, "a legal hold")
+        active, after, page = self.state.holds.active, _place_in(request.cursor), list[tuple[int, bytes, bytes]]()
+        async for keys in paced([self.tenant_key(request.tenant)] if request.tenant else list(active), 1024):
+            places = ((its.placed_ms, hold, key) for key in keys for hold, its in active.get(key, {}).items())
+            page = heapq.nsmallest(request.limit + 1, [*page, *(place for place in places if place[:2] > after)])
+        shown, breached = list[h.Hold](), self.tombstones.guards.breached()
+        async for [(_, hold, key)] in paced(page[: request.limit], 1):
+            if known := self.state.holds.get(key, hold):
+                shown.append(self._shown(key, hold, known, breached))
+        if shown:
+            await self.follower.bundled(self.state.position)
+        last = page[request.limit - 1] if len(page) > request.limit else None
+        return h.Holds(shown, f"{last[0]}-{last[1].hex()}" if last else None)
+
+    async def release_hold(self, grant: s.Grant, tenant: str, hold_id: str) -> h.Released:
+        self.state.require_version(7, "a legal hold")
+        hold = self.digests.of(key := self.tenant_key(tenant), "hold", hold_id.strip())
+        if known := self.state.holds.get(key, hold):
+            await self.log_release(c.ReleaseHold(key, self.state.tenants[key].sealed_name, hold, known.id, grant.id))
+        elif hold not in self.state.holds.released:
+            raise not_found("hold")
+        await self.settle_tenant(key)
+        await self.follower.propose()  # another node may have erased some of them
+        erasures = self.tombstones.guards.freed_by(hold, position := self.state.position)
+        await self.acknowledge_deferrals()
+        if erasures:
+            await self._outlast_predecessor(position)
+        return h.Released([digest.hex() for digest in erasures])
+
+    async def keep_finishing(self) -> NoReturn:
+        """What a call has left undone, as when its node died. Each voter does so, and repeats do no harm."""
+        holds, settled, noticed = self.state.holds, dict[bytes, int](), dict[bytes, int]()
+
+        async def settle(key: bytes, position: int) -> None:
+            await self.settle_tenant(key)
+            settled[key] = position
+
+        async def step() -> None:
+            nonlocal noticed
+            if self.env.me.slot or self.env.node not in self.state.control or not self.follower.booted:
+                return
+            earlier, noticed = noticed, {key: at for key, at in holds.deferred_at.items() if settled.get(key) != at}
+            unfinished = [(key, n) for key, its in holds.active.items() for n in its if not its[n].is_in_force]
+            for key in [key for key in noticed if key in earlier]:
+                await attempt(settle(key, noticed.pop(key)))
+            for key, hold in unfinished:
+                noticed[hold] = 0
+                if hold in earlier:
+                    await attempt(self._bring_into_force(key, hold))
+
+        await every(LEFT_S, step)
+
+
+def _checked(hold_id: str) -> str:
+    try:
+        return checked_id(hold_id)
+    except ValueError as error:
+        raise Refused(400, "invalid_request", str(error)) from None
+
+
+def _place_in(cursor: str | None) -> tuple[int, bytes]:
+    if cursor is None:
+        return -1, b""
+    try:
+        placed_ms, hold = cursor.split("-")
+        return int(placed_ms), bytes.fromhex(hold)
+    except ValueError:
+        raise bad_cursor() from None
