@@ -10,9 +10,10 @@ import signal
 import sys
 import traceback
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from typing import Any
 
 import msgspec
 from Crypto.Protocol import SecretSharing
@@ -81,7 +82,7 @@ def shape_of(seed: int) -> Shape:
     )
 
 
-async def faults_then_calm(clients: Clients) -> None:
+async def faults_then_calm(clients: Clients, more: Sequence[Any] = ()) -> None:
     workload, faults = Workload(clients), Faults(clients, upsets_archive=True)
     for _ in range(2):
         await insist(workload.add_tenant)
@@ -90,6 +91,7 @@ async def faults_then_calm(clients: Clients) -> None:
     outside = [await load(clients).open()] if load else []
     if clients.world.seed % REQUESTS_EVERY == 0:
         outside.append(await Requests(clients).open())
+    outside += [await load(clients).open() for load in more]
     for _ in range(clients.world.random.choice((1, 1, 2))):
         others = (each.run(FAULT_PHASE_S) for each in (faults, source, *outside))
         await asyncio.gather(workload.run(FAULT_PHASE_S + 2), upset_mirrors(clients.world, FAULT_PHASE_S), *others)

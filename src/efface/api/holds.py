@@ -58,7 +58,7 @@ class AcceptedOrHeld(Reply):
     id: str | None
     state: Literal["held", State]
     found: bool | None = None
-    held_by: list[str] = []
+    held_by: list[str] = []  # noqa: RUF012  # msgspec copies it
 
 
 class PartlyHeld(Reply):

@@ -25,7 +25,7 @@ from efface.cli.options import (
 )
 from efface.cli.output import counted, print_json, printable, progress_bar, remark, table
 from efface.cli.preview import Item, Preview, is_known
-from efface.client import Client, Erasing
+from efface.client import Client, Deferred, Erasing
 from efface.importing.erasure_list import Entry, ErasureList, read_list
 from efface.importing.sheet import Quotes
 
@@ -128,13 +128,19 @@ def erase(
         _check_matches(preview, allow_unmatched, allow_unknown_tenant)
     _get_consent(preview, yes, typed_name)
     items = preview.items
-    erasing = client.erase(
-        tenant,
-        *(item.target for item in items),
-        reference=reference,
-        allow_unknown_tenant=preview.unknown_tenant,
-        near="ignore",  # the preview has settled them
-    )
+    try:
+        erasing = client.erase(
+            tenant,
+            *(item.target for item in items),
+            reference=reference,
+            allow_unknown_tenant=preview.unknown_tenant,
+            near="ignore",  # the preview has settled them
+        )
+    except Deferred as deferral:
+        for item, each in zip(items, deferral.erasures, strict=True):
+            item.erasure, item.state, item.found, item.reach.held_by = each.id, each.state, each.found, each.held_by
+        _show_result(preview, listed.repeats, as_json)
+        raise Stop(Exit.FAILED, deferral.message, "Their records that no hold keeps are erased.") from deferral
     for item, accepted in zip(items, erasing.accepted, strict=True):
         item.erasure, item.state = accepted.id, accepted.state
         item.found = (is_known(item.reach) or None) if accepted.found is None else accepted.found

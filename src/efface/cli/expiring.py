@@ -14,7 +14,7 @@ from efface.cli.options import confirm, json_option, tenant_argument, with_clien
 from efface.cli.output import counted, print_json, printable, say, table
 from efface.client import AmbiguousFilter, Client
 from efface.client.blocking import finish
-from efface.client.expiring import Expired, Expiry, doubting_zones
+from efface.client.expiring import Expired, Expiry, delete_unheld, doubting_zones
 
 MOST_PARTS = 16
 VALUE_SHOWN = 60
@@ -93,11 +93,14 @@ def _sample(expiry: Expiry) -> str:
 
 
 def _delete(client: Client, tenant: str, deletions: list[Record], parts: int, tally: Expired) -> None:
+    def delete(some: list[Record]) -> list[WriteResult]:
+        return finish(delete_unheld(client.calls, tenant, some))
+
     in_flight = deque[Future[list[WriteResult]]]()
     try:
         with ThreadPoolExecutor(parts) as pool, running_count("Deleted") as show:
             for start in range(0, len(deletions), limits.BATCH):
-                in_flight.append(pool.submit(client.put_records, tenant, deletions[start : start + limits.BATCH]))
+                in_flight.append(pool.submit(delete, deletions[start : start + limits.BATCH]))
                 if len(in_flight) > parts:
                     tally.add(in_flight.popleft().result())
                 show(tally.deleted)
@@ -113,4 +116,5 @@ def _report(tally: Expired, as_json: bool) -> None:
         print_json(tally)
     else:
         kept = f" Left {tally.changed:,} that changed meanwhile." if tally.changed else ""
+        kept += f" Left {tally.held:,} under a legal hold." if tally.held else ""
         say(f"Deleted {counted(tally.deleted, 'record')}.{kept}")

@@ -30,6 +30,7 @@ COMMANDS = {
     "erase": "efface.cli.erase:erase",
     "erasure": "efface.cli.erasure:erasure",
     "request": "efface.cli.requests:request",
+    "hold": "efface.cli.holds:hold",
     "aliases": "efface.cli.requests:aliases",
     "bridge": "efface.cli.bridge:bridge",
     "status": "efface.cli.operate:status",

@@ -146,6 +146,9 @@ class Preview:
             yield f"{about}{counted(mixed, 'lost artifact')} also covered records that stay, and must be posted again."
 
     def _doubts(self) -> Iterator[str]:
+        if held := [item for item in self.items if item.reach.held_by]:
+            yield f"A legal hold keeps records of {counted(len(held), 'target')}, which stay until it is released:"
+            yield from _listed([f"{item.label}  ({', '.join(item.reach.held_by)})" for item in held], len(held))
         if self.unread:
             yield f"{self.unread} They are not counted here, and an erasure takes them too."
         if self.unread and (unmatched := self.unmatched):

@@ -6,6 +6,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import asdict, dataclass, field
 
 from efface.api import limits
+from efface.api.explanations import HELD
 from efface.cli.output import counted, remark
 from efface.importing.histories import History
 from efface.importing.sending import Batch, Outcome
@@ -18,6 +19,7 @@ RESEND_REDACTIONS = (
     " Send its redaction again, as by `efface import --resend-redactions` if the source has made it."
 )
 PROBLEMS = {
+    "held": HELD,
     "unrelated": "the stored record with its id has another text and none of its people, so it was left as it is;"
     " give this source's rows other ids, or pass --reassign if it is the same ticket",
     "not_redacted": "nothing was redacted, since the record has had another text at this revision or a later one;"

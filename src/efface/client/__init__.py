@@ -10,6 +10,7 @@ from efface.client.encoding import pack_vector
 from efface.client.erasing import AsyncErasing, HasNearIds
 from efface.client.expiring import AmbiguousFilter
 from efface.client.halving import PartlyRefused
+from efface.client.holds import Deferred, Held
 from efface.client.merging import HasErasedSubject
 from efface.client.redacting import NotRedacted
 
@@ -21,9 +22,11 @@ __all__ = [
     "AsyncErasing",
     "Chunk",
     "Client",
+    "Deferred",
     "Erasing",
     "HasErasedSubject",
     "HasNearIds",
+    "Held",
     "NotRedacted",
     "Parent",
     "PartlyRefused",

@@ -12,6 +12,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from efface.api import limits
+from efface.api.schemas import Target
 from efface.base.errors import Refused
 from efface.base.parts import in_parts
 
@@ -180,3 +181,13 @@ def batches(items: Iterable[Any], count: int) -> Iterator[list[bytes]]:
             ids.add(name)
     if batch:
         yield batch
+
+
+def as_targets(targets: Iterable[str | Target]) -> Iterable[Target]:
+    for target in targets:
+        if not isinstance(target, str | Target):
+            raise TypeError(f"a target is a subject's id or a Target, not a {type(target).__name__}")
+        checked = Target(subject=target) if isinstance(target, str) else target
+        if not checked.everything and not checked.name:
+            raise ValueError("an id cannot be empty")
+        yield checked

@@ -12,6 +12,7 @@ from efface.api.schemas import Record, StoredRecord, WriteResult
 from efface.base.errors import Refused
 from efface.client.doubts import doubt_about, kept_values, matches_absence, unlike_type
 from efface.client.encoding import encode
+from efface.client.holds import Held
 
 if TYPE_CHECKING:
     from efface.client.calls import AsyncClient
@@ -38,7 +39,7 @@ def doubting_zones() -> Iterator[None]:
 
 
 class Expired(Struct):
-    """Of the records that `matched`, those that are neither `deleted` nor `changed` were erased meanwhile.
+    """Of the records that `matched`, those that are not `deleted`, `changed` or `held` were erased meanwhile.
 
     `changed`: written again since the scan saw them, and so left alone.
     """
@@ -46,11 +47,13 @@ class Expired(Struct):
     matched: int = 0
     deleted: int = 0
     changed: int = 0
+    held: int = 0
 
     def add(self, results: Iterable[WriteResult]) -> None:
         for result in results:
             self.deleted += result.status == "stored"
             self.changed += result.status in ("conflict", "stale")
+            self.held += result.status == "held"
 
 
 class Expiry:
@@ -114,6 +117,13 @@ async def _some_values(client: "AsyncClient", tenant: str, name: str, among: lis
         page = await client.scan_page(tenant, cursor, meta={name: {"$in": among} if among else {"$exists": True}})
         if page.records or (cursor := page.next) is None:
             return [record.meta[name] for record in page.records]
+
+
+async def delete_unheld(client: "AsyncClient", tenant: str, records: list[Record]) -> list[WriteResult]:
+    try:
+        return await client.put_records(tenant, records)
+    except Held as refusal:
+        return refusal.results
 
 
 def deletions(records: Iterable[StoredRecord], cascade: bool = True) -> list[Record]:

@@ -15,6 +15,7 @@ from efface.base.errors import Refused, Unavailable
 from efface.client.attempts import READ_PATIENCE_S
 from efface.client.encoding import encode, segment, tenant_path, with_query
 from efface.client.halving import PartlyRefused
+from efface.client.holds import Held
 from efface.client.redacting import Redactions
 from efface.client.session import Session
 from efface.client.writing import Writer
@@ -69,11 +70,13 @@ class OutsideCalls:
         It writes or registers the records, calls `write` with their keys, and asks the gate. `write` must commit.
         It calls `delete` if a record has meanwhile been erased, deleted or redacted, and returns False. If it cannot
         tell within a minute, it raises Unavailable, and leaves the rows to the gate and the purger. A redaction that
-        has not happened raises NotRedacted.
+        has not happened raises NotRedacted, and a write that a legal hold refuses raises Held.
         """
         records = list(records)
         results = await self._write(tenant, (redactions := Redactions()).noting(records))
         redactions.check(results)
+        if any(result.status == "held" for result in results):
+            raise Held(results)
         if not results:
             raise ValueError("a row must be made from at least one record")
         if any(result.status != "stored" for result in results):

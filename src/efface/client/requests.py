@@ -53,7 +53,8 @@ class RequestCalls:
     ) -> r.RequestStatus:
         """Matches the ids as subjects and as aliases, once. On return, an erasure has blocked every match.
 
-        Look at `state`: `unmatched` is no success. Raises Ambiguous if two subjects of a tenant have the alias.
+        Look at `state`: `unmatched` and `held` are no success.
+        Raises Ambiguous if two subjects of a tenant have the alias.
         """
         person = _person(subjects, tenants)
         try:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from efface.api import limits
 from efface.api.schemas import LEFT_OUT, Record, WriteResult
-from efface.client import Chunk, Client, HasErasedSubject, NotRedacted, PartlyRefused, Refused
+from efface.client import Chunk, Client, HasErasedSubject, Held, NotRedacted, PartlyRefused, Refused
 from efface.client.encoding import batches, batches_by_id
 from efface.client.redacting import is_too_late
 from efface.importing.histories import waiting_for
@@ -173,7 +173,7 @@ class Sender:
                     parts += _cut(part, fitting)
                     continue
                 results = self.client.put_records(self.tenant, records, model=self.model, dry_run=dry_run)
-            except (HasErasedSubject, NotRedacted) as refusal:
+            except (HasErasedSubject, Held, NotRedacted) as refusal:
                 results = refusal.results
             except PartlyRefused:
                 raise

@@ -27,7 +27,7 @@ from efface.client import AsyncClient
 from efface.outside.rows import Row
 
 NO_TENANT = ""
-_DELETED, _REDACTED, _DOUBTED = "unknown", "stale", "conflict"
+_DELETED, _REDACTED, _DOUBTED, _HELD = "unknown", "stale", "conflict", "held"
 
 _UNDATED = "its record has been redacted, and it has no revision or key to show whether it is from before that"
 _TIED = "it has a redaction's own revision and a key from before that, so it may hold the old text; publish it again"
@@ -38,6 +38,7 @@ _OTHER_UNIT = (
     "its revision looks like a time in a coarser unit than that of its record's deletion or redaction, which it would"
     " follow; store it as an ISO time, or in the unit that the cluster is sent, or delete the row"
 )
+_UNDER_HOLD = "it names an erased person, but a legal hold keeps it; take that person out of it, or release the hold"
 _UNPLACED = "nothing shows whether it is older than its record's deletion; publish both again, or delete it"
 
 Verdict = Literal["allowed", "erased", "known", "refused"]
@@ -159,6 +160,8 @@ class Judge:
             if all(keys) and row.id not in doubted:
                 fresh = [_registration(its) for its, key in zip(sources, keys, strict=True) if key not in row.keys]
                 rekeyed.append((row, keys, fresh))
+            elif _HELD in statuses:
+                judged.faults[row.id] = _UNDER_HOLD
             elif grounds := {why for why, its in sure if condemns(why, its.revision)}:
                 (judged.withdrawn if grounds == {_DELETED} else judged.doomed).append(row)
             elif row.doubt:
@@ -262,7 +265,7 @@ class Judge:
                     other.id, list(other.subjects), register=True, patch=True, caseless=list(other.caseless)
                 )
         statuses = dict(zip(questions, map(_status_of, await self._results(list(questions.values()))), strict=True))
-        return {id_ for id_, other in others if statuses.get(other) in ("erased", "has_erased_subject")}
+        return {id_ for id_, other in others if statuses.get(other) in ("erased", "has_erased_subject", _HELD)}
 
     async def _date_by_keys(self, rows: list[Row], judged: Judged) -> None:
         """These have a redacted record, and neither a revision nor its new key. The retired key dates them."""

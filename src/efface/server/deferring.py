@@ -63,7 +63,9 @@ class Deferring(Previewing):
         if not (held := await self.held_by(key, digests)):
             return [erase, *_lowering(set(lowered.values()).difference(digests))]
         sought, kinds = erase.sought or {}, erase.kinds
-        targets = [c.DeferredTarget(each, kinds[n], sought.get(n), lowered.get(n, b"")) for n, each in enumerate(digests)]
+        targets = [
+            c.DeferredTarget(each, kinds[n], sought.get(n), lowered.get(n, b"")) for n, each in enumerate(digests)
+        ]
         if _EVERYTHING in kinds:
             raise Refused(409, "held", "this tenant has a legal hold, so nothing was erased; release it first")
         free, deferred = [t for t in targets if t.digest not in held], [t for t in targets if t.digest in held]
@@ -103,9 +105,7 @@ class Deferring(Previewing):
             await self._settle(key, pending)
 
     async def settle_tenant(self, key: bytes) -> None:
-        if self.tombstones.guards.count_pending(key):
-            await self.follower.propose()  # the tables may be ahead of this process's holds
-            await self._settle(key, await self._pending(key))
+        await self._settle(key, await self._pending(key))
 
     async def acknowledge_deferrals(self) -> None:
         """Another node may have logged what a reply is about to show."""
@@ -152,7 +152,6 @@ class Deferring(Previewing):
         await self._until_unopposed(partial(self._end, key, first, release))
 
     async def _erase_unheld(self, key: bytes, subjects: bytes, reference: str | None, by: str) -> None:
-        await self.follower.propose()  # a replica must know of every hold and release so far
         seen, is_whole = self.state.position, False
         while not is_whole and (known := self.living(key)):
             most = max(1, limits.TARGETS // len(known.shards))

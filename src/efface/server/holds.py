@@ -1,9 +1,11 @@
 """Placing, listing and releasing legal holds (journal/holds.md)."""
 
 import heapq
+from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import NoReturn
 
-from msgspec.structs import astuple
+from msgspec.structs import asdict
 
 from efface.api import holds as h
 from efface.api import limits
@@ -25,7 +27,7 @@ from efface.server.previewing import TARGETS_A_STEP
 from efface.shard.holding import FindOwners, Found, GuardRecords
 from efface.shard.routing import across_moves, ask_primary
 
-LEFT_S = 10.0  # a call that is still at work is given so long, before a voter finishes for it
+LOOK_S = 10.0
 
 
 class Holds(Erasing):
@@ -55,14 +57,14 @@ class Holds(Erasing):
         if (await self._unreleased(key, hold)).fingerprint != fingerprint:
             raise Refused(409, "hold_differs", "a hold with this id has other targets; place another for more")
         found = await self._bring_into_force(key, hold)
-        shown = self._shown(key, hold, await self._unreleased(key, hold), self.tombstones.guards.breached())
+        shown = self._described(key, hold, await self._unreleased(key, hold), self.tombstones.guards.breached())
         matched, owners_of = {digest for each in found for digest in each.matched}, self.tombstones.guards.owners(hold)
         matched |= {alias for alias, its in owners_of.items() if not matched.isdisjoint(unpack(its))}
         if is_known := bool(self.state.tenants[key].shards):
             matched.add(self.names.digest(key, "everything"))
         erased = self._erased_among(key, digests).union(*(each.erased for each in found)).difference(owners_of)
         return h.PlacedHold(
-            *astuple(shown),
+            **asdict(shown),
             already_erased=[n for n, digest in enumerate(digests) if digest in erased],
             unmatched=[n for n, digest in enumerate(digests) if digest not in matched and digest not in erased],
             unknown_tenant=not is_known,
@@ -95,7 +97,9 @@ class Holds(Erasing):
 
         async def ask() -> list[Found]:
             shards = () if known.gone else known.shards
-            answers = await attempt_all_for_client(ask_primary(self.follower, n, GuardRecords, key, hold) for n in shards)
+            answers = await attempt_all_for_client(
+                ask_primary(self.follower, n, GuardRecords, key, hold) for n in shards
+            )
             if silent := [str(shard) for shard, answer in zip(shards, answers, strict=True) if answer is None]:
                 problem = f"shard {', '.join(silent)} has yet to guard its records"
                 raise Unavailable(f"{problem}, so the hold is not yet in force; send it again")
@@ -107,7 +111,7 @@ class Holds(Erasing):
         await self.decide(c.HoldInForce(key, hold))
         return found
 
-    def _shown(self, key: bytes, hold: bytes, known: Hold, breached: set[bytes]) -> h.Hold:
+    def _described(self, key: bytes, hold: bytes, known: Hold, breached: set[bytes]) -> h.Hold:
         deferred = self.tombstones.guards.count_deferred(key, hold, known.has_everything)
         tenant = self.sealer.open_name(self.state.tenants[key].sealed_name)
         return h.Hold(known.id, tenant, rfc3339(known.placed_ms), deferred, known.is_in_force, hold in breached)
@@ -121,7 +125,7 @@ class Holds(Erasing):
         shown, breached = list[h.Hold](), self.tombstones.guards.breached()
         async for [(_, hold, key)] in paced(page[: request.limit], 1):
             if known := self.state.holds.get(key, hold):
-                shown.append(self._shown(key, hold, known, breached))
+                shown.append(self._described(key, hold, known, breached))
         if shown:
             await self.follower.bundled(self.state.position)
         last = page[request.limit - 1] if len(page) > request.limit else None
@@ -143,27 +147,27 @@ class Holds(Erasing):
         return h.Released([digest.hex() for digest in erasures])
 
     async def keep_finishing(self) -> NoReturn:
-        """What a call has left undone, as when its node died. Each voter does so, and repeats do no harm."""
-        holds, settled, noticed = self.state.holds, dict[bytes, int](), dict[bytes, int]()
+        """What a call has left undone for two looks, as when its node died. Each voter does so: repeats do no harm."""
+        holds, settled, noticed = self.state.holds, dict[bytes, int](), set[bytes]()
 
         async def settle(key: bytes, position: int) -> None:
             await self.settle_tenant(key)
             settled[key] = position
 
-        async def step() -> None:
+        async def look() -> None:
             nonlocal noticed
             if self.env.me.slot or self.env.node not in self.state.control or not self.follower.booted:
                 return
-            earlier, noticed = noticed, {key: at for key, at in holds.deferred_at.items() if settled.get(key) != at}
-            unfinished = [(key, n) for key, its in holds.active.items() for n in its if not its[n].is_in_force]
-            for key in [key for key in noticed if key in earlier]:
-                await attempt(settle(key, noticed.pop(key)))
-            for key, hold in unfinished:
-                noticed[hold] = 0
-                if hold in earlier:
-                    await attempt(self._bring_into_force(key, hold))
+            due: dict[bytes, Callable[[], Awaitable[object]]] = {
+                key: partial(settle, key, at) for key, at in holds.deferred_at.items() if settled.get(key) != at
+            }
+            for key, its in holds.active.items():
+                due |= {hold: partial(self._bring_into_force, key, hold) for hold in its if not its[hold].is_in_force}
+            earlier, noticed = noticed, set(due)
+            async for [each] in paced(filter(earlier.__contains__, due), 1):
+                await attempt(due[each]())
 
-        await every(LEFT_S, step)
+        await every(LOOK_S, look)
 
 
 def _checked(hold_id: str) -> str:

@@ -68,6 +68,7 @@ class Holding:
 
     def __init__(self, context: EngineContext, tenant: bytes) -> None:
         self._state, self._logged, self._tenant = context.state, context.door.logged, tenant
+        self._wide = 0, set[bytes]()  # the holds on everything, as of a position
 
     def ids(self, keys: Iterable[bytes]) -> dict[bytes, bytes]:
         """The digest of each record's id, by its item key."""
@@ -78,7 +79,9 @@ class Holding:
     def keeping(self, records: Mapping[bytes, bytes]) -> dict[bytes, set[bytes]]:
         """Given the subjects of living records by the digests of their ids: the holds of those that have any."""
         active = self._state.holds.active.get(self._tenant, {})
-        wide = {key for key, hold in active.items() if hold.has_everything}
+        if self._wide[0] != self._state.position:
+            self._wide = self._state.position, {key for key, hold in active.items() if hold.has_everything}
+        wide = self._wide[1]
         digests = list({*records, *unpack(b"".join(records.values()))})
         targets = self._logged.guards.of(digests, self._state.position, only_targets=True)
         found = {}
@@ -151,7 +154,7 @@ async def guard_records(primary: Primary, tenant: bytes, hold: bytes) -> Found:
 
 
 async def guard_all(primary: Primary) -> None:
-    """At the start of a term, since a merge or a restore may have brought back records that no primary had guarded."""
+    """At a term's start and after a late merge, which may have brought back records that no primary has guarded."""
     for tenant, holds in list(primary.state.holds.active.items()):
         for hold in list(holds) if primary.replica.number in primary.state.tenants[tenant].shards else ():
             await guard_records(primary, tenant, hold)

@@ -159,7 +159,7 @@ class Guards:
             if own := [key for key in keys if key in holds and key not in wide]:
                 found[digest] = wide + own
         query = "SELECT digest FROM carray(?) JOIN tombstones ON digest = value WHERE position <= ?"
-        for (erased,) in self._db.execute(query, (_array(list(found)), through)).fetchall() if found else ():
+        for (erased,) in self._db.execute(query, (_array(list(found)), through)) if found else ():
             del found[erased]
         return found
 

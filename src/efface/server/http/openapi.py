@@ -20,7 +20,10 @@ _FAILURES = {
 
 
 def describe() -> dict[str, Any]:
-    types = [schemas.Failure, *(kind for route in ROUTES for kind in (*_replies(route), route.held_reply, route.body) if kind)]
+    types = [
+        schemas.Failure,
+        *(kind for route in ROUTES for kind in (*_replies(route), route.held_reply, route.body) if kind),
+    ]
     references, components = msgspec.json.schema_components(types, ref_template=_REF)
     schema_of = dict(zip(types, references, strict=True))
     for name in _reachable([schema_of[route.body] for route in ROUTES if route.body], components):

@@ -19,6 +19,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.model import merged_from
 from efface.cluster.control.regrouping import have_all_writes
 from efface.engine.slice import STEP_ITEMS
+from efface.shard.holding import guard_all
 from efface.shard.replication import late_merge
 from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.old_replicas import step_down_if_old
@@ -93,6 +94,7 @@ class TermStart:
         await self._until(lambda: primary.is_caught_up)
         await insist(self._kill_orphans)
         await insist(partial(self._finish_writes, primary))
+        await insist(partial(guard_all, primary))
         self._enter(Stage.TIDY)
 
     async def _merge_all(self) -> bool:
@@ -223,6 +225,7 @@ class TermStart:
             await self._until(lambda: link.node in replica.uncompared or replica.is_compared)
             for artifacts in False, True:  # an artifact is judged by its sources
                 await insist(partial(link.merge, partial(self._adopt_late, link.node, artifacts)))
+            await insist(partial(guard_all, self._primary))
         if link.merged:
             replica.note_merged(link.node, link.merged_through)
 

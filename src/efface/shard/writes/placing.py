@@ -18,9 +18,3 @@ async def guard_for_new_hold(primary: Primary, call: holding.GuardRecords) -> ho
     await primary.committed()  # or a record whose deletion is lost would come back with no guard
     found.position = primary.state.position
     return found
-
-
-async def tidy_term(primary: Primary) -> None:
-    """Before a new primary takes writes."""
-    await pending.finish_all(primary)
-    await holding.guard_all(primary)

@@ -256,7 +256,13 @@ class Plan:
         return copy.outcome(sent, verdict)
 
     def _is_held(
-        self, holding: Holding, copy: WorkingCopy, sent: Draft, verdict: Verdict, after: Record, refusal: calls.Outcome | None
+        self,
+        holding: Holding,
+        copy: WorkingCopy,
+        sent: Draft,
+        verdict: Verdict,
+        after: Record,
+        refusal: calls.Outcome | None,
     ) -> bool:
         """Whether a hold stops what would be done otherwise. A purger deletes a row that names an erased subject."""
         head, status, subjects = sent.item.head, refusal and refusal[0], b"".join(copy.subjects)

@@ -72,7 +72,6 @@ Irrevocable = (
     | nodes.SetVersion
     | holds.PlaceHold
     | holds.Guard
-    | holds.HoldInForce
     | holds.ReleaseHold
     | holds.Defer
     | requests.OpenRequest

@@ -33,7 +33,7 @@ class Guard(Base):
 
 
 class HoldInForce(Base):
-    """Every shard has guarded its records."""
+    """Every shard has guarded its records. A log that wins over a fork has them do so again."""
 
     since: ClassVar[int] = 7
     tenant: bytes
