@@ -136,6 +136,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Artifacts that name their subjects](hidden-records.md)
 - [One request across tenants](requests.md)
 - [A bridge to privacy tools](bridge.md)
+- [Legal holds](holds.md)
 - [Keeping a rebuilt summary's place in filters](kept-meta.md)
 - [Retention that reaches answers](retention.md)
 - [Jobs that keep failing, and simulated workers](jobs.md)

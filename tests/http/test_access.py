@@ -37,7 +37,11 @@ ALLOWED = {
     | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense", "reembed", "put_aliases"},
     "erase": ANYONE | FOLLOWING | {"near", "erase", "create_request"},
     "worker": ANYONE | {"lease_jobs", "complete_jobs", "extend_leases", "fail_jobs", "backlogs"},
-    "audit": ANYONE | FOLLOWING | {"events", "audit", "proof_head", "proof_consistency", "backlogs"} | CUSTODIANS,
+    "audit": ANYONE
+    | FOLLOWING
+    | {"events", "audit", "proof_head", "proof_consistency", "backlogs", "list_holds"}
+    | CUSTODIANS,
+    "legal": ANYONE | {"put_hold", "list_holds", "release_hold"},
     "metrics": OPEN | {"metrics"},
     "admin": {route.name for route in ROUTES},
 }
@@ -66,6 +70,7 @@ BODIES = {
     "create_request": {"id": "case", "type": "access", "subjects": ["u"], "tenants": "*"},
     "look_up_request": {"id": "case"},
     "look_up_request_data": {"id": "case"},
+    "put_hold": {"targets": [{"subject": "u"}]},
     "take_key": {"key": "0" * 64},
     "rotate_keys": {"authority": {"public_key": "", "sealed_key": ""}, "admissions": {}},
     "finish_upgrade": {"version": 7},

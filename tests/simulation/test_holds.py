@@ -18,7 +18,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Propose
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.rescue import rescued
-from efface.shard.holding import GuardRecords, ListUnheld
+from efface.shard.guarding import GuardRecords, ListUnheld
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import restore_folders
 from tests.simulation.holds import Holding
@@ -394,7 +394,7 @@ async def test_a_subject_who_is_only_linked_to_a_held_record_is_guarded(shop):
 @simulated()
 async def test_a_new_primary_guards_what_no_earlier_one_has(shop):
     await ticket_of_two(shop)
-    with patch("efface.shard.holding.log_guards", AsyncMock()):
+    with patch("efface.shard.guarding.log_guards", AsyncMock()):
         await hold(shop)
     shop.lose(shop.shards[0].primary)
     await shop.store(of("any", "di"))

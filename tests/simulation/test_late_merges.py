@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 
 from efface.api import schemas as s
+from efface.api.holds import NewHold
 from efface.cluster.etcd.calls import Standing
 from efface.shard.writes.fence import Fence
 from tests.set_up import need
@@ -203,3 +204,21 @@ async def test_a_summary_goes_with_the_late_deletion_of_a_record_that_had_none(s
     await take_back(shop, primary, await shop.erase("nobody"))
     need(await shop.has_text("r", None), "the late deletion to be taken")
     assert await within(60, lambda: shop.has_text("digest", None))
+
+
+@simulated()
+async def test_a_late_merge_deletes_no_held_record_and_guards_what_it_brings(shop):
+    primary, *backups = await begin(shop)
+    shop.world.wires.taps.append(lambda _, __, call: 1e6 if is_a(call, "Replicate") else None)
+    uncommitted = s.Record("r", deleted=True), s.Record("new", ["ann", "cy"], [s.Chunk("ticket")])
+    shop.world.spawn(shop.through(primary.name).is_stored(*uncommitted))
+    await asyncio.sleep(0.4)
+    for machine in primary, *backups:
+        machine.kill(power=True)
+    shop.world.wires.taps.clear()
+    await go_on_with(shop, backups)
+    await shop.ask("put_hold", NewHold([s.Target("ann")]), "LIT-1")
+    await take_back(shop, primary, await shop.erase("bob"))
+    assert (await shop.ask("erase", s.Erase([s.Target("cy")]))).erasures[0].state == "held"
+    for node in shop.world.machines:
+        assert await shop.through(node).found("ticket") == ["new", "r"]

@@ -3,6 +3,7 @@
 from collections.abc import AsyncGenerator
 
 from efface.api import holds as h
+from efface.api import limits
 from efface.api.requests import checked_id
 from efface.api.schemas import Target, WriteResult
 from efface.base.errors import Refused
@@ -58,7 +59,8 @@ class HoldCalls:
         """Those that are not released, oldest first."""
         cursor = None
         while True:
-            page = await self._session.call(b"GET", with_query("/v1/holds", tenant=tenant, cursor=cursor), h.Holds)
+            path = with_query("/v1/holds", tenant=tenant, cursor=cursor, limit=limits.BATCH)
+            page = await self._session.call(b"GET", path, h.Holds)
             for hold in page.holds:
                 yield hold
             if (cursor := page.next) is None:

@@ -19,7 +19,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.guards import GUARDED, LATEST, Deferral
 from efface.gate.gate import carried
 from efface.server.previewing import TARGETS_A_STEP, Previewing
-from efface.shard.holding import ListUnheld
+from efface.shard.guarding import ListUnheld
 
 T = TypeVar("T")
 

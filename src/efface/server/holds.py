@@ -24,7 +24,7 @@ from efface.server.erasing import Erasing
 from efface.server.front import not_found
 from efface.server.naming import DEFAULT_MATCH
 from efface.server.previewing import TARGETS_A_STEP
-from efface.shard.holding import FindOwners, Found, GuardRecords
+from efface.shard.guarding import FindOwners, Found, GuardRecords
 from efface.shard.routing import across_moves, ask_primary
 
 LOOK_S = 10.0

@@ -13,6 +13,7 @@ from efface.base.items import Head, Item, Kind
 from efface.engine.catalog import MERGED_KEY, TERM_SHIFT
 from efface.engine.lineage.sources import retaining
 from efface.engine.slice import Slice
+from efface.shard.holding import Holding
 
 
 def fitting(slice_: Slice, items: list[Item], artifacts: bool) -> list[Item]:
@@ -36,6 +37,15 @@ def _with_cited_lineages(slice_: Slice, item: Item, seqnos: Iterator[int]) -> It
         return item
     sources = retaining(head.sources, slice_.stored_sources(head.key))
     return item if sources == head.sources else Item(replace(head, seqno=next(seqnos), sources=sources), item.body)
+
+
+def sparing_held(slice_: Slice, items: list[Item]) -> list[Item]:
+    """Without the deletions of held records. The bundle has every deletion that was acknowledged."""
+    if slice_.tenant not in slice_.context.state.holds.active:
+        return items
+    deleted = (item.head.key for item in items if item.head.deleted and item.head.kind is Kind.RECORD)
+    held = Holding(slice_.context, slice_.tenant).kept(list(filter(None, map(slice_.catalog.alive, deleted))))
+    return [item for item in items if item.head.key not in held]
 
 
 def with_watermark(slice_: Slice, items: list[Item], last_seqno: int) -> list[Item]:

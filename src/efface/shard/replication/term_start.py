@@ -19,7 +19,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.model import merged_from
 from efface.cluster.control.regrouping import have_all_writes
 from efface.engine.slice import STEP_ITEMS
-from efface.shard.holding import guard_all
+from efface.shard.guarding import guard_all
 from efface.shard.replication import late_merge
 from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.old_replicas import step_down_if_old
@@ -231,6 +231,7 @@ class TermStart:
 
     def _adopt_late(self, node: str, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
         items = late_merge.fitting(slice_ := self._primary.slice(tenant), items, artifacts)
+        items = late_merge.sparing_held(slice_, items)
         may_be_stale = self._replica.is_compared or node in self._replica.stale_peers
         self._primary.adopt(tenant, late_merge.harmless(slice_, items) if may_be_stale else items)
 

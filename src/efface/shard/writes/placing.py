@@ -1,12 +1,12 @@
 """A primary's part in placing a legal hold: the writes that it took before it knew of the hold must end first."""
 
 from efface.base.errors import Unavailable
-from efface.shard import holding
+from efface.shard import guarding
 from efface.shard.replication.primary import Primary
 from efface.shard.writes import pending
 
 
-async def guard_for_new_hold(primary: Primary, call: holding.GuardRecords) -> holding.Found:
+async def guard_for_new_hold(primary: Primary, call: guarding.GuardRecords) -> guarding.Found:
     await primary.writable()
     if primary.state.tenants[call.tenant].handing_over:
         raise Unavailable("the tenant's records are being moved between its shards")
@@ -14,7 +14,7 @@ async def guard_for_new_hold(primary: Primary, call: holding.GuardRecords) -> ho
         async with pending.final(primary, call.tenant, [*slice_.catalog.pending, *slice_.catalog.staged]):
             pass
         await primary.propose()  # the link of a write that has failed cannot land after this
-    found = await holding.guard_records(primary, call.tenant, call.hold)
+    found = await guarding.guard_records(primary, call.tenant, call.hold)
     await primary.committed()  # or a record whose deletion is lost would come back with no guard
     found.position = primary.state.position
     return found
