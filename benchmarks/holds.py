@@ -34,16 +34,16 @@ def time_large(client: Client) -> None:
         client.put_hold("large", name, *targets)
 
     def plain(when: str) -> None:
-        timed(f"{when}: 100 writes", 3, lambda: [write("somebody") for _ in range(100)])
-        timed(f"{when}: 100 erasures", 3, lambda: [erase(f"nobody-{next(numbers)}") for _ in range(100)])
+        timed(f"{when}: 100 writes", 3, lambda: list(map(write, ["somebody"] * 100)))
+        timed(f"{when}: 100 erasures", 3, lambda: list(map(erase, (f"x{next(numbers)}" for _ in range(100)))))
 
     plain("no hold")
-    timed("a hold on one person", ROUNDS, lambda: place(f"{'ABCDE'[(n := next(numbers) % 5)]}", f"user-{n}"))
+    timed("a hold on one person", ROUNDS, lambda: place(f"ONE-{next(numbers)}", f"user-{next(numbers)}"))
     timed("a hold on the agent, and its repeats", 3, lambda: place("AGENT", "agent"))
     people = [f"user-{number}" for number in range(10_000, 20_000)]
     timed("a hold on 10,000 people", 1, lambda: place("MANY", *people))
     plain("beside holds")
-    timed("100 writes of held records", 3, lambda: [write("agent") for _ in range(100)])
+    timed("100 writes of held records", 3, lambda: list(map(write, ["agent"] * 100)))
     waiting = iter(people)
     timed("a deferral", ROUNDS, lambda: erase(next(waiting)))
     timed("of the rest of the 10,000", 1, lambda: erase(*waiting))
