@@ -45,6 +45,8 @@ These were weighed against the code. Only those in bold were built.
   It still takes a replacement of text, which may have been acknowledged before the hold.
 - **Breaches are found as tombstones are indexed,** and only in tenants with a hold. If the hold is what a fork has lost, its guards are compared
   with the tombstones instead. A hold on `everything` has no guards, so in that direction it shows no breach. Nor does a rescued redaction.
+- **`held` is a new status,** though earlier clients fail on one that they do not know. As a `reason` beside `stale` or `conflict`, a redaction
+  that a hold refuses would pass unnoticed there.
 
 ## Costs
 

@@ -12,9 +12,9 @@ from efface.cli.exits import Exit, Stop
 from efface.cli.exporting import PARTS, pages, parse_filter, running_count
 from efface.cli.options import confirm, json_option, tenant_argument, with_client, yes_option
 from efface.cli.output import counted, print_json, printable, say, table
-from efface.client import AmbiguousFilter, Client
+from efface.client import AmbiguousFilter, Client, Held
 from efface.client.blocking import finish
-from efface.client.expiring import Expired, Expiry, delete_unheld, doubting_zones
+from efface.client.expiring import Expired, Expiry, doubting_zones
 
 MOST_PARTS = 16
 VALUE_SHOWN = 60
@@ -94,7 +94,10 @@ def _sample(expiry: Expiry) -> str:
 
 def _delete(client: Client, tenant: str, deletions: list[Record], parts: int, tally: Expired) -> None:
     def delete(some: list[Record]) -> list[WriteResult]:
-        return finish(delete_unheld(client.calls, tenant, some))
+        try:
+            return client.put_records(tenant, some)
+        except Held as refusal:
+            return refusal.results
 
     in_flight = deque[Future[list[WriteResult]]]()
     try:
@@ -113,7 +116,7 @@ def _delete(client: Client, tenant: str, deletions: list[Record], parts: int, ta
 
 def _report(tally: Expired, as_json: bool) -> None:
     if as_json:
-        print_json(tally)
+        print_json({name: count for name, count in msgspec.structs.asdict(tally).items() if count or name != "held"})
     else:
         kept = f" Left {tally.changed:,} that changed meanwhile." if tally.changed else ""
         kept += f" Left {tally.held:,} under a legal hold." if tally.held else ""

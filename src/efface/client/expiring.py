@@ -12,7 +12,6 @@ from efface.api.schemas import Record, StoredRecord, WriteResult
 from efface.base.errors import Refused
 from efface.client.doubts import doubt_about, kept_values, matches_absence, unlike_type
 from efface.client.encoding import encode
-from efface.client.holds import Held
 
 if TYPE_CHECKING:
     from efface.client.calls import AsyncClient
@@ -117,13 +116,6 @@ async def _some_values(client: "AsyncClient", tenant: str, name: str, among: lis
         page = await client.scan_page(tenant, cursor, meta={name: {"$in": among} if among else {"$exists": True}})
         if page.records or (cursor := page.next) is None:
             return [record.meta[name] for record in page.records]
-
-
-async def delete_unheld(client: "AsyncClient", tenant: str, records: list[Record]) -> list[WriteResult]:
-    try:
-        return await client.put_records(tenant, records)
-    except Held as refusal:
-        return refusal.results
 
 
 def deletions(records: Iterable[StoredRecord], cascade: bool = True) -> list[Record]:
