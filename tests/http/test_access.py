@@ -71,6 +71,7 @@ BODIES = {
     "look_up_request": {"id": "case"},
     "look_up_request_data": {"id": "case"},
     "put_hold": {"targets": [{"subject": "u"}]},
+    "put_retention": {"rules": []},
     "take_key": {"key": "0" * 64},
     "rotate_keys": {"authority": {"public_key": "", "sealed_key": ""}, "admissions": {}},
     "finish_upgrade": {"version": 7},
