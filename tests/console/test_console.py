@@ -154,7 +154,7 @@ def test_a_token_shows_only_its_pages_and_only_while_it_is_valid(page, api):
     issued = api.ok("POST", "/v1/tokens", {"role": "audit"})
     sign_in(page, issued["token"], "Erasures")
     page.reload()
-    expect(page.locator("nav a")).to_have_text(["Erasures", "Requests", "Find", "Lineage", "Cluster"])
+    expect(page.locator("nav a")).to_have_text(["Erasures", "Requests", "Holds", "Find", "Lineage", "Cluster"])
     assert page.context.storage_state() == {"cookies": [], "origins": []}
     api.ok("DELETE", f"/v1/tokens/{issued['id']}")
     expect(page.get_by_role("heading", name="Sign in")).to_be_visible()

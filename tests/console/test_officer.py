@@ -157,7 +157,7 @@ def test_a_slow_preview_shows_that_it_works(page, cluster, tenant):
 
 def test_a_token_may_be_pasted_with_bearer_and_a_metrics_token_is_told_its_role(page, cluster, api):
     sign_in(page, api.ok("POST", "/v1/tokens", {"role": "metrics"})["token"])
-    expect(page.get_by_role("alert")).to_contain_text("needs a token with the erase, audit or admin role")
+    expect(page.get_by_role("alert")).to_contain_text("needs a token with the erase, audit, legal or admin role")
     page.reload()
     sign_in(page, f"Bearer {cluster.token}", "Lineage")
 

@@ -145,7 +145,7 @@ def test_a_pasted_batch_is_counted_and_named_rightly(page, cluster, api, tenant)
     assert api.ask("GET", path(tenant, "records/T-1"))[0] == 404
 
 
-@pytest.mark.parametrize("name", ["Erasures", "New erasure", "Requests", "Find", "Lineage", "Cluster"])
+@pytest.mark.parametrize("name", ["Erasures", "New erasure", "Requests", "Holds", "Find", "Lineage", "Cluster"])
 def test_no_page_overflows_a_phone(page, cluster, name):
     page.set_viewport_size({"width": 320, "height": 640})
     sign_in(page, cluster.token, name)

@@ -41,7 +41,7 @@ ALLOWED = {
     | FOLLOWING
     | {"events", "audit", "proof_head", "proof_consistency", "backlogs", "list_holds"}
     | CUSTODIANS,
-    "legal": ANYONE | {"put_hold", "list_holds", "release_hold"},
+    "legal": ANYONE | {"delays", "put_hold", "list_holds", "release_hold"},
     "metrics": OPEN | {"metrics"},
     "admin": {route.name for route in ROUTES},
 }

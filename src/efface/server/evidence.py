@@ -1,5 +1,7 @@
 """Evidence for a privacy officer: a person's erasure, and all the certificates of a case."""
 
+from msgspec import UNSET
+
 from efface.api import schemas as s
 from efface.base.errors import Refused
 from efface.base.tasks import paced
@@ -17,7 +19,9 @@ class Evidence(Erasing):
                 digests.append(self.names.digest(key, target.kind, target.name))
         known, whole = self.state.tenants.get(key), self.names.digest(key, "everything")
         found = await self.ask_coordinator(calls.FindErasures(self.state.position, key, digests, whole))
-        return s.Found(found, unknown_tenant=not (known and known.shards))
+        held = await self.held_by(key, digests)
+        held_by = [held.get(digest, []) for digest in digests] if held else UNSET
+        return s.Found(found, not (known and known.shards), held_by)
 
     async def certificates(self, grant: s.Grant, request: s.CaseQuery) -> s.Case:
         query = s.ErasureQuery(request.cursor, request.limit, tenant=request.tenant, reference=request.reference)

@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import Any, TypeVar
 
+from msgspec import UNSET
+
 from efface.api import schemas as s
 from efface.api.limits import LEFT_LISTED
 from efface.base.aliases import alias_digest
@@ -197,6 +199,7 @@ class Previewing(Front):
         [reach], rows = surveyed.results, sorted({row.key: row for page in pages for row in page}.values())
         shown = rows[: request.limit]
         records, artifacts = [row for row in shown if not row.is_artifact], [row for row in shown if row.is_artifact]
+        held = {} if request.artifact else await self.held_by(key, [target])
         replicas = max(len(self.state.shards[shard].holders) for shard in known.shards)
         return s.Lineage(
             records=[row.id for row in records],
@@ -210,6 +213,7 @@ class Previewing(Front):
             shared_records=[row.id for row in records if row.is_shared],
             lost_artifacts=[row.id for row in artifacts if row.is_lost],
             lost_shared_artifacts=[row.id for row in artifacts if row.is_shared],
+            held_by=held.get(target, UNSET),
         )
 
     async def _ask_all(self, at: ReadIndex, tenant: Tenant, kind: Callable[..., Call[T]], *fields: Any) -> list[T]:

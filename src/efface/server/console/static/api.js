@@ -63,6 +63,10 @@ export const post = async (path, body, patienceMs) => JSON.parse(await postForTe
 export const postForText = async (path, body, patienceMs = PATIENCE_MS) =>
   (await send(path, patienceMs, { method: "POST", body: JSON.stringify(body) })).text();
 
+export const put = async (path, body) => (await send(path, PATIENCE_MS, { method: "PUT", body: JSON.stringify(body) })).json();
+
+export const remove = async (path) => (await send(path, PATIENCE_MS, { method: "DELETE" })).json();
+
 /** Saves the reply's exact bytes. */
 export const download = async (path, filename) => save(await (await send(path, PATIENCE_MS)).blob(), filename);
 

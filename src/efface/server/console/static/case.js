@@ -1,8 +1,18 @@
 // Saves the proof of a case.
 
-import { post, save } from "./api.js";
+import { POLL_PATIENCE_MS, post, save } from "./api.js";
 import { action, card, el, fill, name, notice, working } from "./dom.js";
 import { number } from "./words.js";
+
+const UNFINISHED = "Some erasures of this case are not complete yet.";
+export const CASE_HELD = "A legal hold defers an erasure of this case. It is not counted or listed, and the case has no proof until the release.";
+
+/** A deferred target has no erasure, so no list shows it. */
+export const isCaseHeld = ({ tenant, reference }) =>
+  post("/v1/lookup/certificates", { tenant, reference, limit: 1 }, POLL_PATIENCE_MS).then(
+    () => false,
+    (error) => error.code === "held",
+  );
 
 /** The certificates of every erasure under the reference, whatever else the filter says, as `efface verify` takes them. */
 export function caseFile(grant, { tenant: filtered, reference }) {
@@ -11,7 +21,7 @@ export function caseFile(grant, { tenant: filtered, reference }) {
   async function saveCase(tenant) {
     fill(trouble, working("Fetching the certificates…"));
     const pages = [];
-    const unfinished = (error) => Promise.reject(error.status === 409 ? new Error("Some erasures of this case are not complete yet.") : error);
+    const unfinished = (error) => Promise.reject(error.status === 409 ? new Error(error.code === "held" ? CASE_HELD : UNFINISHED) : error);
     do pages.push(await post("/v1/lookup/certificates", { tenant, reference, format: "efface-case-2", cursor: pages.at(-1)?.next }).catch(unfinished));
     while (pages.at(-1).next);
     const certificates = pages.flatMap((page) => page.certificates);

@@ -3,15 +3,16 @@
 import { post, tenantPath } from "./api.js";
 import { action, answering, badge, card, checkbox, el, field, fill, focusHeading, input, name, notice, select, table, tenantInput, textarea } from "./dom.js";
 import { followErasures } from "./erasures.js";
-import { idList, idName, markedList } from "./lists.js";
-import { lossBadges, marked, sharedRecords, summariesNotice } from "./losses.js";
+import { heldBadge, idList, idName, markedList } from "./lists.js";
+import { isHeld, lossBadges, marked, sharedRecords, summariesNotice } from "./losses.js";
 import { remains } from "./remains.js";
 import { may } from "./roles.js";
 import { dangerButton, guard, sendErasure } from "./sending.js";
 import { byLine, label, repeatsNotice, targetsIn } from "./targets.js";
-import { ERASABLE, NO_MATCH, count, number, spelledOut, time, unreadRows } from "./words.js";
+import { DEFERRAL, ERASABLE, NO_MATCH, count, number, spelledOut, time, unreadRows } from "./words.js";
 
 const ROWS_SHOWN = 200;
+const TENANT_HELD = "This tenant cannot be erased until its legal holds are released. ";
 let listsMade = 0;
 
 export function erasePage({ grant, kept, reportLate }) {
@@ -49,6 +50,7 @@ export function erasePage({ grant, kept, reportLate }) {
 
   function showPreview(request, reaches, typed) {
     const { targets } = request;
+    if (targets[0].everything && isHeld(reaches.results[0])) return fill(outcome, notice("bad", TENANT_HELD, heldBadge(reaches.results[0].held_by)));
     const ofTyped = reaches.results.slice(0, typed.length);
     const near = nearIds(targets, ofTyped);
     const include = (chosen) => askPreview(typed, [...targets.slice(typed.length), ...chosen.map((subject) => ({ subject }))]);
@@ -103,17 +105,19 @@ function remark(id, reach, unread) {
 function preview(targets, { results, total, unknown_tenant, unread_stores }) {
   const unread = unread_stores.length > 0;
   const misses = results.filter(isMiss).length;
-  const shown = Math.max(ROWS_SHOWN, misses);
+  const held = results.filter(isHeld).length;
+  const shown = Math.max(ROWS_SHOWN, misses + held);
   const rows = results
     .map((reach, index) => [label(targets[index]), reach])
-    .sort(([, a], [, b]) => isMiss(b) - isMiss(a))
+    .sort(([, a], [, b]) => isHeld(b) - isHeld(a) || isMiss(b) - isMiss(a))
     .slice(0, shown)
     .map(([id, reach]) => [
       idName(id),
       ...[reach.records, reach.chunks, reach.artifacts, reach.other_subjects].map(number),
-      remark(id, reach, unread),
+      [isHeld(reach) && heldBadge(reach.held_by), remark(id, reach, unread)],
     ]);
   return [
+    held > 0 && notice("bad", `A legal hold would defer the erasure of ${count(held, "target")}. ${DEFERRAL} That cannot be cancelled.`),
     unread && notice("plain", `${unreadRows(unread_stores)} They are not counted here, and an erasure takes them too.`),
     unread && misses > 0 && notice("warn", `The cluster knows no record of ${count(misses, "target")}, but unread rows may have some.`),
     !unread && unknown_tenant && notice("bad", "This tenant is not known to have held data. Check its name."),
@@ -192,12 +196,19 @@ function confirmation(request, { results, unknown_tenant, unread_stores }, near,
     const body = { targets: sent, reference, require_tenant: !unknown_tenant };
     await sendErasure({ what: ["An erasure in ", name(tenant)], fieldsets: [controls, own], trouble, button, reportLate }, async () => {
       const reply = await post(tenantPath(tenant, "erasures"), body).catch(byLine(sent, draft.ids));
-      const missed = sent.filter((target, index) => !(reply.erasures[index].found ?? matches.includes(target)));
+      const held = reply.erasures.flatMap(({ id, held_by }, index) => (id ? [] : [[label(sent[index]), () => heldBadge(held_by)]]));
+      const missed = sent.filter((target, index) => reply.erasures[index].id && !(reply.erasures[index].found ?? matches.includes(target)));
       const unsent = sent === targets ? [] : targets.filter((_, index) => isMiss(results[index]));
-      const show = (link) => blocked(request, reply.erasures, missed, unsent, kept, unread_stores, link);
-      const title = ["Blocked earlier in ", name(tenant), reference && [", under ", name(reference)], `, at ${time(Date.now())}`];
-      fill(outcome, (draft.done = card("Blocked", show("Follow the purge"))));
-      if (targets.length > 1) (kept.batches ??= new Set()).add({ done: draft.done, title, show });
+      const erasures = reply.erasures.filter((erasure) => erasure.id);
+      const show = (link) => [
+        held.length > 0 && [notice("bad", `A legal hold defers the erasure of ${count(held.length, "target")}. ${DEFERRAL}`), markedList("Deferred", held)],
+        erasures.length > 0 && blocked(request, erasures, missed, kept, unread_stores, link),
+        unsent.length > 0 && leftOut(unsent, unread_stores),
+      ];
+      const heading = !held.length ? "Blocked" : erasures.length ? "Partly deferred" : "Deferred";
+      const title = [`${heading} earlier in `, name(tenant), reference && [", under ", name(reference)], `, at ${time(Date.now())}`];
+      fill(outcome, (draft.done = card(heading, show("Follow the purge"))));
+      if (targets.length > 1 || held.length) (kept.batches ??= new Set()).add({ done: draft.done, title, show });
       kept.showBatches(); // the page may have been left and opened again meanwhile
       focusHeading(outcome);
     });
@@ -217,7 +228,7 @@ function confirmation(request, { results, unknown_tenant, unread_stores }, near,
   return el("form", { onsubmit, onchange: () => fill(button, caption()), class: "confirm" }, own);
 }
 
-function blocked({ tenant, reference }, erasures, missed, unsent, kept, unread, link) {
+function blocked({ tenant, reference }, erasures, missed, kept, unread, link) {
   const ids = [...new Set(erasures.map((erasure) => erasure.id))];
   const to = ids.length > 1 ? { href: "#erasures", onclick: () => followErasures(kept, { tenant, reference }) } : { href: `#erasure?id=${ids[0]}` };
   const follow = el("a", to, ids.length > 1 && !reference ? "See all of this tenant's erasures" : link);
@@ -227,14 +238,17 @@ function blocked({ tenant, reference }, erasures, missed, unsent, kept, unread, 
     ? [`The cluster knows no record of ${count(missed.length, "target")} yet. ${unreadRows(unread)} The erasure waits for that.`, "Blocked, and still to be looked for"]
     : [`No stored record matched ${count(missed.length, "target")}. ${NO_MATCH}`, "Blocked with no match"];
   const merged = ids.length < erasures.length && `Spellings of one id share an erasure, so there ${ids.length > 1 ? "are" : "is"} ${count(ids.length, "erasure")}. `;
-  const left = () => textarea(`left-out-${++listsMade}`, unsent.map(label).join("\n"), { readonly: true, rows: Math.min(unsent.length, 8) });
   return [
     notice(found ? "good" : "plain", `Blocked ${count(erasures.length, "target")}: ${effect}. `, merged, follow),
     // The preview knows only what is stored now, so only an erasure's own page can say that there never was a record.
     missed.length > 0 && [notice("warn", doubt), idList(heading, missed.map(label))],
-    unsent.length > 0 && [
-      notice("warn", `Left out ${count(unsent.length, "target")} that ${unread.length ? `may have rows in ${unread.join(", ")}` : "matched nothing"}.`),
-      field("Not erased", left(), "Copy them to follow them up. This page keeps them until you dismiss them, reload or sign out."),
-    ],
+  ];
+}
+
+function leftOut(unsent, unread) {
+  const list = textarea(`left-out-${++listsMade}`, unsent.map(label).join("\n"), { readonly: true, rows: Math.min(unsent.length, 8) });
+  return [
+    notice("warn", `Left out ${count(unsent.length, "target")} that ${unread.length ? `may have rows in ${unread.join(", ")}` : "matched nothing"}.`),
+    field("Not erased", list, "Copy them to follow them up. This page keeps them until you dismiss them, reload or sign out."),
   ];
 }

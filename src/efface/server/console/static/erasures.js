@@ -1,7 +1,7 @@
 // The list of erasures, one page at a time, under the progress of all that match its tenant and reference.
 
 import { POLL_PATIENCE_MS, post, session } from "./api.js";
-import { caseFile } from "./case.js";
+import { CASE_HELD, caseFile, isCaseHeld } from "./case.js";
 import { action, badge, card, el, field, fill, input, name, notice, refresh, select, table, tenantInput } from "./dom.js";
 import { pageButton } from "./lists.js";
 import { STATES, TARGETS, count, number, outcome, time, timeLeft } from "./words.js";
@@ -67,11 +67,12 @@ export function erasuresPage({ grant, kept, watch }) {
   async function showProgress() {
     const { filter } = kept.erasures;
     const total = async (state) => (await lookUp({ ...filter, state, limit: 1 })).total;
+    const held = Boolean(filter.reference) && (await isCaseHeld(filter));
     // The last state first, so that an erasure that moves on meanwhile is not counted twice.
     const totals = {};
     for (const state of Object.keys(STATES).reverse()) totals[state] = await total(state);
     const all = await total();
-    if (filter === kept.erasures?.filter) refresh(progress, kept.erasures.forgotten && notice("warn", FORGOTTEN), progressBar(totals, all));
+    if (filter === kept.erasures?.filter) refresh(progress, kept.erasures.forgotten && notice("warn", FORGOTTEN), held && notice("bad", CASE_HELD), progressBar(totals, all));
   }
 
   const showBoth = () => Promise.all([showList(), showProgress()]);

@@ -3,7 +3,7 @@
 import { post, tenantPath } from "./api.js";
 import { answering, badge, card, el, field, fill, name, notice, select, table, tenantInput, textarea } from "./dom.js";
 import { erasureLink, stateOf } from "./erasures.js";
-import { idName } from "./lists.js";
+import { heldBadge, idName } from "./lists.js";
 import { byLine, label, repeatsNotice, targetsIn } from "./targets.js";
 import { TARGETS, count, number, outcome, time } from "./words.js";
 
@@ -43,7 +43,7 @@ export function findPage({ grant, kept }) {
   return [card(null, form), result];
 }
 
-function answer(targets, { erasures, unknown_tenant }, repeats) {
+function answer(targets, { erasures, unknown_tenant, held_by: holds = [] }, repeats) {
   const found = erasures.filter(Boolean).length;
   const ofRecords = "record" in targets[0];
   const cells = (erasure) => [
@@ -54,13 +54,14 @@ function answer(targets, { erasures, unknown_tenant }, repeats) {
     time(erasure.blocked_at),
   ];
   const rows = erasures
-    .map((erasure, index) => [erasure, idName(label(targets[index]))])
+    .map((erasure, index) => [erasure, idName(label(targets[index])), holds[index]?.length > 0 && heldBadge(holds[index])])
     .sort(([a], [b]) => Boolean(a) - Boolean(b))
-    .map(([erasure, id]) => [id, ...(erasure ? cells(erasure) : [badge(ofRecords ? "none by this id" : "none", "warn"), "", "", "", ""])]);
+    .map(([erasure, id, held]) => [id, ...(erasure ? cells(erasure) : [badge(ofRecords ? "none by this id" : "none", "warn"), held, "", "", ""])]);
   return card(
     `${number(found)} of ${count(targets.length, "target")} ${found === 1 ? "has" : "have"} an erasure`,
     unknown_tenant && notice("warn", "This tenant is not known to have held data. Check its name."),
     repeats,
+    holds.length > 0 && notice("bad", "A held target has no erasure yet. If one was asked for, it begins when its last hold is released."),
     ofRecords && found < targets.length && notice("warn", NOT_COVERED),
     table(["Target", "Erasure", "State", "Removed", "Reference", "Blocked"], rows),
   );

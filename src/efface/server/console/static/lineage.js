@@ -3,11 +3,11 @@
 import { post, tenantPath } from "./api.js";
 import { answering, card, el, field, fill, input, notice, select, tenantInput } from "./dom.js";
 import { findErasures } from "./find.js";
-import { markedList } from "./lists.js";
-import { marked, sharedRecords, summariesNotice } from "./losses.js";
+import { heldBadge, markedList } from "./lists.js";
+import { isHeld, marked, sharedRecords, summariesNotice } from "./losses.js";
 import { picture } from "./picture.js";
 import { idIn } from "./targets.js";
-import { TARGETS, count, time, unreadRows } from "./words.js";
+import { DEFERRAL, TARGETS, count, time, unreadRows } from "./words.js";
 
 const LISTS = ["records", "artifacts", "shared_records", "lost_artifacts", "lost_shared_artifacts"];
 const IDS_A_CALL = 10_000;
@@ -62,6 +62,7 @@ function reach(target, lineage) {
   return [
     card(
       "What an erasure would reach",
+      isHeld(lineage) && notice("bad", heldBadge(lineage.held_by), ` An erasure would be deferred. ${DEFERRAL}`),
       others > 0 && notice(totals.shared_records ? "warn" : "plain", whose),
       summariesNotice(totals),
       picture(target, totals),

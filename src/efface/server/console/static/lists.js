@@ -1,6 +1,6 @@
 // Lists of ids, each shown whole, a page at a time.
 
-import { el, name, refresh } from "./dom.js";
+import { badge, el, name, refresh } from "./dom.js";
 import { asWritten, number, spelledOut } from "./words.js";
 
 const PAGE_SIZE = 10;
@@ -11,6 +11,8 @@ export function idName(id) {
   const [written, exact] = [asWritten(id), spelledOut(id)];
   return written === exact ? name(written) : el("span", {}, name(written), el("br"), el("small", {}, name(exact)));
 }
+
+export const heldBadge = (holds) => badge(["held by ", name(holds.join(", "))], "held");
 
 /** It stays in the Tab order when it is off, so that the keyboard keeps its place on the last page. */
 export const pageButton = (id, label, enabled, move) =>

@@ -10,6 +10,8 @@ export function sharedRecords({ records, shared_records: shared }) {
   return `${number(shared)} of ${count(records, "record")} ${isOrAre(shared)} shared and ${goes} whole.`;
 }
 
+export const isHeld = (reach) => reach.held_by?.length > 0;
+
 export const lossBadges = (reach) => [
   reach.deleted_records > 0 && badge(count(reach.deleted_records, "deleted record"), "plain"),
   reach.shared_records > 0 && badge(`${number(reach.shared_records)} shared`, "warn"),

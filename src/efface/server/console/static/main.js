@@ -8,13 +8,14 @@ import { erasurePage } from "./erasure.js";
 import { erasuresPage, listAfterReload } from "./erasures.js";
 import { findPage } from "./find.js";
 import { watchHealth } from "./health.js";
+import { holdsPage } from "./holds.js";
 import { lineagePage } from "./lineage.js";
 import { requestPage } from "./request.js";
 import { requestsPage } from "./requests.js";
 import { may } from "./roles.js";
 
-const WRONG_ROLE = "The console needs a token with the erase, audit or admin role.";
-const UNSETTLED = "An erasure that you sent before the reload has failed, or may not have arrived. Look for it under Find or Requests, or send it again.";
+const WRONG_ROLE = "The console needs a token with the erase, audit, legal or admin role.";
+const UNSETTLED = "An erasure, hold or release that you sent before the reload has failed, or may not have arrived. Look it up, or send it again.";
 
 const isOfficer = (grant) => may(grant, "erase", "audit");
 
@@ -24,6 +25,7 @@ const PAGES = {
   erase: { title: "New erasure", show: erasePage, allows: (grant) => may(grant, "erase") },
   requests: { title: "Requests", show: requestsPage, allows: isOfficer },
   request: { title: "Request", show: requestPage, allows: isOfficer, under: "requests" },
+  holds: { title: "Holds", show: holdsPage, allows: (grant) => may(grant, "legal", "audit") },
   find: { title: "Find", show: findPage, allows: isOfficer },
   lineage: { title: "Lineage", show: lineagePage, allows: isOfficer },
   cluster: { title: "Cluster", show: clusterPage, allows: (grant) => grant.tenant === null },
@@ -118,7 +120,7 @@ function signOut(reason) {
     session.begin(text);
     return signIn();
   });
-  const hint = "An erase, audit or admin token. It is kept in this tab only.";
+  const hint = "An erase, audit, legal or admin token. It is kept in this tab only.";
   const form = el("form", { onsubmit }, field("Token", token, hint), el("button", { class: "primary" }, "Sign in"));
   main.append(el("div", { class: "narrow" }, card(null, form)));
   token.focus();

@@ -2,10 +2,10 @@
 
 import { post, tenantPath } from "./api.js";
 import { badge, el, name, notice, table } from "./dom.js";
-import { idName } from "./lists.js";
-import { lossBadges } from "./losses.js";
+import { heldBadge, idName } from "./lists.js";
+import { isHeld, lossBadges } from "./losses.js";
 import { idIn } from "./targets.js";
-import { number } from "./words.js";
+import { DEFERRAL, count, number } from "./words.js";
 
 const TENANTS_COUNTED = 20; // each costs a call
 
@@ -33,7 +33,7 @@ export function matchTable({ type }, { matches, ambiguous, reaches }, narrow) {
   const choice = (match) => el("button", { onclick: () => narrow([match.subject], [match.tenant]) }, "Choose");
   const note = (match, reach) => {
     if (crowded.has(match.tenant)) return fitsForm(match) && choice(match);
-    return type === "erasure" && reach && lossBadges(reach);
+    return type === "erasure" && reach && [isHeld(reach) && heldBadge(reach.held_by), lossBadges(reach)];
   };
   const row = (match) => {
     const reach = reaches.get(match);
@@ -41,10 +41,12 @@ export function matchTable({ type }, { matches, ambiguous, reaches }, narrow) {
     return [name(match.tenant), match.subject === null ? badge("id lost", "warn") : idName(match.subject), ...counts, note(match, reach)];
   };
   const ordered = matches.toSorted((a, b) => crowded.has(b.tenant) - crowded.has(a.tenant));
-  const isShared = type === "erasure" && !ambiguous && [...reaches.values()].some((reach) => reach.shared_records > 0);
+  const erased = type === "erasure" && !ambiguous ? [...reaches.values()] : [];
+  const [isShared, held] = [erased.some((reach) => reach.shared_records > 0), erased.filter(isHeld).length];
   return [
+    held > 0 && notice("bad", `A legal hold would defer the erasure of ${count(held, "subject")}. ${DEFERRAL} That cannot be cancelled.`),
     isShared && notice("warn", "Shared records go whole, so other people lose them too. Lineage lists them."),
-    reaches.size < matches.length && notice("plain", "What the subjects marked – have was not counted here. The request takes them too."),
+    reaches.size < matches.length && notice("plain", "For the subjects marked –, neither records nor legal holds were looked up. The request takes them too."),
     table(["Tenant", "Subject", "Records", "Summaries", "Note"], ordered.map(row)),
   ];
 }

@@ -5,7 +5,7 @@ import { caseFile } from "./case.js";
 import { dataCard } from "./data.js";
 import { badge, card, el, fill, name, notice, refresh, terms } from "./dom.js";
 import { erasureTable, followErasures } from "./erasures.js";
-import { REQUEST_TYPES, count, time } from "./words.js";
+import { DEFERRAL, REQUEST_TYPES, count, time } from "./words.js";
 
 const ERASURES_SHOWN = 25;
 const UNMATCHED = "Nobody had these ids or aliases, so nothing was blocked or found. If the person has another id, set the aliases, and send a request with a new case number.";
@@ -33,15 +33,16 @@ export function requestPage({ grant, kept, signal, watch }) {
   const [region, result] = [el("div"), el("div")];
   watch(async () => {
     const status = await lookUpRequest(request);
-    const listed = status.erasures.length > 0 && (await post("/v1/lookup/erasures", { ...filter, limit: ERASURES_SHOWN }, POLL_PATIENCE_MS));
-    refresh(region, headline(status), doubts(status), card(null, facts(status)), listed && erasuresCard(listed, () => followErasures(kept, filter)));
+    const listed = status.type === "erasure" && status.found && (await post("/v1/lookup/erasures", { ...filter, limit: ERASURES_SHOWN }, POLL_PATIENCE_MS));
+    refresh(region, headline(status), doubts(status), card(null, facts(status)), listed?.total > 0 && erasuresCard(listed, () => followErasures(kept, filter)));
     if (status.state === "complete") fill(result, status.type === "access" ? dataCard(grant, request, signal) : caseFile(grant, filter));
     return ["complete", "unmatched"].includes(status.state);
   });
   return [region, result];
 }
 
-function headline({ type, state, found }) {
+function headline({ type, state, found, held }) {
+  if (state === "held") return notice("bad", `A legal hold defers the erasure of ${count(held, "subject")}. ${DEFERRAL} The request then goes on by itself.`);
   if (state === "unmatched") return [notice("warn", UNMATCHED), found === null && notice("warn", MAY_HAVE_MISSED)];
   if (type === "access") return null;
   const rest = state === "complete" ? "Each erasure's certificate says what was checked." : "The proof is ready once every erasure is complete.";

@@ -1,4 +1,4 @@
-// Sends an erasure from a form, so that its failure is never missed.
+// Sends an erasure, or a release that begins some, from a form, so that its failure is never missed.
 
 import { session } from "./api.js";
 import { el, fill, working } from "./dom.js";
@@ -15,15 +15,15 @@ export function guard(button) {
 export const dangerButton = (caption) => el("button", { class: "danger", onclick: (event) => event.detail > 1 && event.preventDefault() }, caption);
 
 /** `what` names the erasure in a late report. The `fieldsets` are locked, since an edit would put the answer under ids that were never sent. */
-export async function sendErasure({ what, fieldsets, trouble, button, reportLate }, send) {
+export async function sendErasure({ noun = "erasure", what, fieldsets, trouble, button, reportLate }, send) {
   for (const each of fieldsets) each.disabled = true;
-  fill(trouble, working("Sending the erasure…"));
+  fill(trouble, working(`Sending the ${noun}…`));
   session.unsettled += 1;
   try {
     await send();
   } catch (error) {
-    const message = error.refused ? error.message : `The erasure may not have arrived, and is safe to send again. ${error.message}`;
-    const anonymous = error.refused ? "Your last erasure was refused, and erased nothing." : "Your last erasure may not have arrived. Sign in and send it again.";
+    const message = error.refused ? error.message : `The ${noun} may not have arrived, and is safe to send again. ${error.message}`;
+    const anonymous = error.refused ? `Your last ${noun} was refused, and erased nothing.` : `Your last ${noun} may not have arrived. Sign in and send it again.`;
     if (!button.isConnected) reportLate([what, ` failed after you left its page. ${message}`], anonymous);
     throw new Error(message);
   } finally {
