@@ -96,3 +96,12 @@ A direct read costs 27 µs of CPU in these machines' kernel, and a search made 2
 - MinIO used two thirds of a core for two loading cells, so twenty need all of a machine of eight. It kept deleted objects for five minutes, and held 3.1 GB after a third
   of the load. The script now has it drop them after 10 s.
 - With 60 machines, some would always be losing cores to their hosts, and a tenth of all searches need six particular ones.
+
+## One more attempt with the largest tenant
+
+The questions, written before the run:
+
+1. Do six machines of eight cores, with 200 million chunks of 12 dimensions in one tenant, stay valid at 3,000 searches a second through a burst of 800 erasures?
+2. Beside two very slow disks, no erasure was complete after seven minutes, and a node kept looking for a shard's primary. Is that a stall of ours?
+
+The first round has no `efface chaos` beside it, like the earlier ones. A restart and two capped disks follow if there is time.
