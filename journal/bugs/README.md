@@ -961,3 +961,4 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [Five ways past a cascade, and three by which retention deleted too much or too little](cascades_missed_work_under_way.md)
 - [A mirror that was away once made every later restore from folders need the operator's word](absent_mirror_doubted_later_folders.md)
 - [A node was named slow although all stalled alike](stalls_blamed_one_of_many.md)
+- [Beside two very slow disks, erasures waited for half an hour](slow_node_owes_again.md)

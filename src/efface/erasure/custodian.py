@@ -23,7 +23,7 @@ from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import Batch
 from efface.proof.custody import Clean, Debt
 from efface.proof.receipt import Receipt, Signer
-from efface.shard.calls import IsOutgrown
+from efface.shard.calls import HasOpenErasure, IsOutgrown
 from efface.shard.replication.steering import needed
 
 QUIET_S = 0.5
@@ -49,11 +49,13 @@ class NodeCustodian:
         )
         self._logged = Tombstones.of(self._env)
         self._busy: set[int] = set()
-        self._shut_out_s: dict[int, float] = {}  # by shard: since when it has kept an erasure waiting from outside
+        self._shut_out_s: dict[int, float] = {}  # by shard: for how long it has kept an erasure waiting from outside
+        self._counted_s = now_s()
         self._first_s: float | None = None  # when the oldest erasure that no pass has taken came
         self._last_s = self._looked_s = -RETRY_S
         follower.on_command.append(self._on_command)
         self._env.net.handle(calls.ListIncomplete, self._list_incomplete)
+        self._env.net.handle(HasOpenErasure, self._has_open_erasure)
 
     async def run(self) -> None:
         await keep_up(
@@ -79,6 +81,13 @@ class NodeCustodian:
         tally, tenants = self._ledger.tally, set(call.tenants)
         batches = chain(*tally.open.values(), *(proven.batches for proven in tally.proven))
         return b"".join(batch.digests for batch in batches if batch.tenant in tenants)
+
+    async def _has_open_erasure(self, call: HasOpenErasure) -> bool:
+        await self._follower.reach(call.position)
+        return any(
+            batches[0].position <= call.position and call.shard in self._state.tenants[tenant].shards
+            for tenant, batches in self._ledger.tally.open.items()
+        )
 
     def _due(self) -> bool:
         now = now_s()
@@ -164,10 +173,10 @@ class NodeCustodian:
             progress = [] if is_told else [c.Progress("verifying", positions[-1])]
             await self._follower.propose(*progress, c.Receipted(self._receipt(clean, position), self._env.boot))
 
-    def _shut_out(self) -> set[int]:
-        """The shards of which this node is a holder and no member, with an erasure that all in sync have signed for."""
+    def _lagging(self) -> set[int]:
+        """The shards that this node holds and is not in sync with, with an erasure that all in sync have signed for."""
         state, ledger, me = self._state, self._ledger, self._env.node
-        left = {number for number, shard in enumerate(state.shards) if me in shard.holders and me not in shard.members}
+        left = {number for number, shard in enumerate(state.shards) if me in shard.holders and me not in shard.in_sync}
         return {
             number
             for tenant, batches in (ledger.tally.open.items() if left else ())
@@ -175,6 +184,15 @@ class NodeCustodian:
             if ledger.signed_through(me, number) < batches[0].position
             and all(ledger.signed_through(name, number) >= batches[0].position for name in state.shards[number].trusted)
         }
+
+    def _count_time_shut_out(self) -> list[int]:
+        """Returns the shards that shut it out now. The count rests while it is a member, as it may be for moments."""
+        passed_s, self._counted_s = now_s() - self._counted_s, now_s()
+        before, self._shut_out_s = self._shut_out_s, {n: self._shut_out_s.get(n, 0.0) for n in self._lagging()}
+        out = [number for number in self._shut_out_s if self._env.node not in self._state.shards[number].members]
+        for number in before.keys() & out:
+            self._shut_out_s[number] += passed_s
+        return out
 
     async def _is_outgrown(self, shard: int) -> bool:
         env, call = self._env, IsOutgrown(shard, self._state.position)
@@ -187,13 +205,12 @@ class NodeCustodian:
         No erasure waits that long for one which has no room to catch up.
         """
         state, me = self._state, self._env.node
-        self._shut_out_s = {number: self._shut_out_s.get(number, now_s()) for number in self._shut_out()}
         patience_s = max(self._env.settings.evict_after_s, LEAST_OVERDUE_S) / 2
-        outgrown = [number for number in self._shut_out_s if await self._is_outgrown(number)]
+        outgrown = [number for number in self._count_time_shut_out() if await self._is_outgrown(number)]
         for number in range(len(state.shards)):
             shard = state.shards[number]
             is_needed = me in needed(shard, state.min_disks) and not (number in outgrown and me in shard.wanted)
-            is_awaited = is_needed and now_s() < self._shut_out_s.get(number, now_s()) + patience_s
+            is_awaited = is_needed and self._shut_out_s.get(number, 0.0) < patience_s
             unneeded = me not in shard.members and not is_awaited and len(shard.trusted) >= state.min_disks
             merged = me not in shard.unmerged
             if me in shard.holders and unneeded and merged and not state.nodes[me].stray_key:

@@ -102,6 +102,12 @@ class IsOutgrown(ToShard[bool]):
     own_node_only = True
 
 
+class HasOpenErasure(ToShard[bool]):
+    """Asks the coordinator whether an erasure from before the position still lacks a receipt, here or elsewhere."""
+
+    own_node_only = True
+
+
 class Weights(Struct, array_like=True):
     shards: dict[int, int]
     large: list[tuple[int, bytes, int]]  # the shard, the tenant and its chunks there

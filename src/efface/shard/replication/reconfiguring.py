@@ -5,7 +5,6 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from efface.base.probation import Probation
 from efface.base.tasks import Signal, TaskGroup, attempt, attempt_all, every, together
 from efface.cluster.control import commands as c
 from efface.shard import calls
@@ -13,6 +12,7 @@ from efface.shard.replication import recruiting
 from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.lookout import Lookout
 from efface.shard.replication.primary import Primary, Stage
+from efface.shard.replication.returning import Returning
 from efface.shard.replication.steering import Look, awaited, heirs, steer
 
 SLOW_DISK_S = 3.0  # that its own sync may take longer than the others'
@@ -20,10 +20,10 @@ HOME_S = 3.0  # that a primary which has just started waits for the bundle's hom
 
 
 class Reconfiguring:
-    def __init__(self, primary: Primary, lookout: Lookout, probations: dict[str, Probation]) -> None:
+    def __init__(self, primary: Primary, lookout: Lookout, returning: Returning) -> None:
         self._primary, self._replica, self._members = primary, primary.replica, primary.members
         self._env, self._state, self._lookout = primary.env, primary.state, lookout
-        self._recruiter = recruiting.Recruiter(primary.replica, probations)
+        self._recruiter = recruiting.Recruiter(primary.replica, returning)
         self._due = Signal()
         self._behind_at, self._ticks_behind = 0, 0  # of one sync of its own, since the others have ended theirs
 

@@ -10,11 +10,11 @@ A node with no room for the copy is taken only for want of others. The log calls
 import asyncio
 from collections.abc import Collection
 
-from efface.base.probation import Probation
 from efface.base.tasks import attempt, attempt_all, now_s
 from efface.cluster.control.placement import ranked, spare_order
 from efface.shard import calls
 from efface.shard.replica import Replica
+from efface.shard.replication.returning import Returning
 from efface.shard.replication.startup_comparison import ASK_S, WillCompare
 
 PROBE_S = 0.4
@@ -32,8 +32,8 @@ def restart_s(evict_after_s: float) -> float:
 
 
 class Recruiter:
-    def __init__(self, replica: Replica, probations: dict[str, Probation]) -> None:
-        self._replica, self._probations = replica, probations
+    def __init__(self, replica: Replica, returning: Returning) -> None:
+        self._replica, self._returning = replica, returning
         self._next_look_s = 0.0
 
     async def look(self, needed: list[str], sound: list[str], down: Collection[str]) -> tuple[list[str], list[str]]:
@@ -46,7 +46,7 @@ class Recruiter:
         whole_bytes = nbytes if shard.trusted else max(nbytes, shard.nbytes)
         grown = await probed(replica, relieved, whole_bytes) if relieved else []
         staying = [node for node in sound if node in grown or node not in relieved]
-        found = await _available(replica, self._probations, needed, staying, down, nbytes)
+        found = await _available(replica, self._returning, needed, staying, down, nbytes)
         cramped = [node for node in shard.cramped if node not in (*grown, *found)]
         if nbytes and len({*sound, *found}.difference(cramped)) < min(2, min_disks):  # a holder may use its reserve
             behind = (node for node in shard.holders if node not in (*shard.members, *found, *cramped, *down))
@@ -54,7 +54,7 @@ class Recruiter:
         if nbytes and len(sound) + len(found) < min_disks:
             placed = (node for node in (*shard.holders, *needed) if node not in shard.cramped)
             but = [*down, *found, *placed]
-            small = await _available(replica, self._probations, [], sound + found, but, NEW_WRITES_BYTES)
+            small = await _available(replica, self._returning, [], sound + found, but, NEW_WRITES_BYTES)
             found, cramped = found + small, list(dict.fromkeys(cramped + small))
         if owed := [node for node in cramped if node in needed and node not in (*shard.members, *found, *down)]:
             found += await probed(replica, [n for n in owed if replica.state.usable(n)])  # it may have to be merged
@@ -67,7 +67,7 @@ def _may_join(replica: Replica, node: str) -> bool:
 
 async def _available(
     replica: Replica,
-    probations: dict[str, Probation],
+    returning: Returning,
     needed: list[str],
     sound: list[str],
     down: Collection[str],
@@ -87,10 +87,7 @@ async def _available(
     if rest and len(found) < lacking:  # not sooner, since each that agrees sets room aside
         found += await probed(replica, rest, nbytes)
         candidates += rest
-    for node in probations.keys() & candidates:
-        probations[node].note(node in found)
-    # Those that keep dropping out are left out, unless the shard cannot do without them.
-    held_back = [node for node in found if node in probations and probations[node].is_running]
+    held_back = await returning.held_back(candidates, found)
     steady = [node for node in found if node not in held_back]
     return steady + held_back if len(steady) < lacking or not replica.shard.trusted else steady
 

@@ -1,11 +1,9 @@
-"""When another replica takes over from a shard's primary, and when a replica that was dropped may come back."""
+"""When another replica takes over from a shard's primary."""
 
 import asyncio
 
-from efface.base.probation import Probation
 from efface.base.tasks import TaskGroup, attempt, now_s, to_tick_s
 from efface.cluster.control.model import Shard
-from efface.cluster.control.state import ClusterState
 from efface.shard import calls
 from efface.shard.replica import Replica
 from efface.shard.replication import recruiting
@@ -111,13 +109,3 @@ def _should_relieve(replica: Replica) -> bool:
     if shard.primary not in unfit or replica.env.node in unfit:
         return False
     return sum(node not in unfit for node in shard.trusted) >= 2
-
-
-def note_lapses(probations: dict[str, Probation], state: ClusterState, before: Shard, after: Shard) -> None:
-    """Every replica keeps this record, since any may be the next primary. A node that stops in order is no lapse."""
-    for node in before.members:
-        if node in after.wanted and node not in after.members and state.usable(node) and not state.nodes[node].stopping:
-            probations.setdefault(node, Probation()).lapse()
-    for node in after.members:
-        if node in probations:
-            probations[node].end()
