@@ -307,6 +307,17 @@ async def test_of_an_erasure_and_a_write_that_adds_him_to_a_held_record_the_firs
 
 
 @simulated()
+async def test_a_redaction_that_was_staged_before_the_hold_ends_before_its_reply(shop):
+    await shop.store(of("hers", "ann", "bob", texts=["before"]))
+    seen = delaying(shop, 3.0, proposes(c.Redact))
+    redacting = shop.world.spawn(statuses(shop, of("hers", "ann", "cy", texts=["after"], revision=1, redact=True)))
+    await reach("a proposal", lambda: seen, 0.01)
+    await hold(shop)
+    assert (await shop.text("hers"), await redacting) == ("after", ["stored"])
+    assert (await erase(shop, "bob", "cy"), await shop.text("hers")) == ([[], ["LIT-1"]], "after")
+
+
+@simulated()
 async def test_a_deferral_that_lands_after_the_release_is_erased_by_its_own_call(shop):
     await ticket_of_two(shop)
     await hold(shop)
@@ -485,6 +496,22 @@ async def test_a_tenant_with_no_hold_is_not_looked_up_in_the_guards(shop):
         await ticket_of_two(shop)
         await shop.store(record("hers", "edited", who="di"), s.Record("other", deleted=True))
         await shop.certificate(await shop.erase("bob"))
+
+
+@pytest.mark.parametrize(
+    ("broken", "by", "failure"),
+    [
+        ("efface.shard.holding.Holding.unguarded", lambda *_: {}, "lost: "),
+        ("efface.shard.writes.plan.loses_text", lambda *_: False, "lost: "),
+        ("efface.cluster.control.guards.Guards.pending", lambda *_: [], "leak: after the release"),
+    ],
+    ids=["no guards", "writes pass", "no erasure upon release"],
+)
+def test_the_random_load_notices_a_planted_mistake(broken, by, failure):
+    async def litigate(clients):
+        await (await Holding(clients).open()).run(10)
+
+    assert failure in simulate(0, litigate, plant=patch(broken, by).start).failure
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("EFFACE_HOLD_SCHEDULES", 4))))
