@@ -39,7 +39,7 @@ def time_large(client: Client) -> None:
 
     plain("no hold")
     timed("a hold on one person", ROUNDS, lambda: place(f"ONE-{next(numbers)}", f"user-{next(numbers)}"))
-    timed("a hold on the agent, and its repeats", 3, lambda: place("AGENT", "agent"))
+    timed("a hold on the agent, and its repeats", 3, lambda: place("LARGE", "agent"))
     people = [f"user-{number}" for number in range(10_000, 20_000)]
     timed("a hold on 10,000 people", 1, lambda: place("MANY", *people))
     plain("beside holds")

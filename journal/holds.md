@@ -52,3 +52,26 @@ These were weighed against the code. Only those in bold were built.
 
 A tenant with no hold pays one look in a dictionary for each plan, proposal and erasure, and no query.
 
+`python benchmarks/holds.py` ran once, with three nodes and the client on four cores that a soak test and the second run shared. A plain write took
+27 ms there, so read these as ratios. They are the least and the most of up to five calls, in ms.
+
+| Call | A million records on one shard | 5,000 tenants, each with a hold |
+| --- | --- | --- |
+| A write; an erasure, with no hold | 27 to 28; 23 to 26 | |
+| The same of other people, beside holds | 20 to 22; 21 to 23 | |
+| A write of a new held record, which logs a guard | 38 to 43 | |
+| A hold on one person | 84 to 119 | 107 to 166 |
+| On one with 100,000 records; its repeat | 10,079; 2,180 to 2,706 | |
+| On 10,000 people with 90,000 records | 11,521 | |
+| On everything, during the purge of those | 2,932 | |
+| A deferral; 9,995 in one call | 35 to 58; 3,870 | |
+| A release with no deferral | | 48 to 178 |
+| With 10,000 | 1,003 | |
+| A page of the list | 97 to 226 | 29 to 100 |
+
+A new primary does the work of a repeat before it takes writes, so a hold on 100,000 records delays its shard's failover by about that much.
+
+## Checks
+
+`tests/simulation/holds.py` races holds, writes, erasures and releases under the random faults, through spreads and restores. It checks that nothing held is
+lost, and that every deferred target is erased after its release. Three planted mistakes trip those checks, and 45 seeds passed. The suite runs four, and `EFFACE_HOLD_SCHEDULES` sets more.
