@@ -77,7 +77,7 @@ def test_only_a_verifier_gives_a_verdict():
 
 def test_only_writers_read_a_slice_without_a_view():
     modules = {caller.partition(":")[0] for name in ("stored", "copies") for caller in callers_of(f"slice_.{name}")}
-    writers = "engine/", "shard/writes/", "shard/jobs/", "shard/spread/", "shard/facts/", "shard/retention/"
+    writers = "engine/", "shard/writes/", "shard/jobs/", "shard/spread/", "shard/facts/", "shard/retention/expiring"
     assert all(module.startswith(writers) for module in modules)
 
 

@@ -68,10 +68,11 @@ class Answers:
 
     async def finish(self) -> None:
         """Everybody leaves, in two halves."""
+        erasures = []
         for leaving in self._people[::2], self._people[1::2]:
             for answer in self._answers:
                 await insist(lambda answer=answer: self._check(answer))
-            erasures = [await insist(lambda who=who: self._clients.erase(who)) for who in leaving]
+            erasures += [await insist(lambda who=who: self._clients.erase(who)) for who in leaving]
         for answer in self._answers:
             await insist(lambda answer=answer: self._check(answer))
         for erasure in erasures:

@@ -29,6 +29,7 @@ async def settle(clients: Clients, recipes: list[str], recovery_s: float = PATIE
             if waited_s > recovery_s / 2 and not has_recovered:
                 is_healthy = not unwhole(world) or (await world.ask("cluster")).healthy
                 has_recovered = is_healthy and not await _open_erasure(clients)
+            await _replace_lost_posts(clients)
             while jobs := await clients.lease(recipes, 5):
                 for job in jobs:
                     await clients.complete(job)
@@ -109,6 +110,20 @@ async def _open_erasure(clients: Clients) -> str | None:
         if not erasure.proved and (found := await clients.follow(erasure)).state != "complete":
             return f"the erasure of {name} waits on {found.waiting_on}"
     return None
+
+
+async def _replace_lost_posts(clients: Clients) -> None:
+    """As the manual asks, since their children stay set aside until then. Only a restore may lose a post."""
+    world, history, state = clients.world, clients.history, clients.world.etcd.state
+    for name in [name for name, posts in history.attempts.items() if history.restored_at and len(posts) > 1]:
+        digest = world.digests.tenant(tenant := history.tenants[name])
+        if digest not in state.tenants or unwhole(world):
+            continue
+        shard, key = state.tenants[digest].shards[0], world.digests.of(digest, "artifact", name)
+        item = inspection.items_on(world.machines[state.shards[shard].primary], shard, digest).get(key)
+        if item and item.body and (detail := artifact_detail(item.body.detail)).is_vacant and detail.superseded_at:
+            await clients.write([clients.draft(record := history.word("r", tenant), [history.word("u", tenant)])])
+            await clients.post(name, [record])
 
 
 def _disagreement(world: World) -> str | None:

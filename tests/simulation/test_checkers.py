@@ -1,5 +1,7 @@
 """Cases that the simulation's own judges must not overlook."""
 
+import asyncio
+
 import msgspec
 import pytest
 
@@ -7,7 +9,8 @@ from efface.api import schemas as s
 from efface.cluster.keys import keeper, vault
 from tests.simulation import inspection
 from tests.simulation.history import Erasure, History, Post
-from tests.simulation.scenarios import scenario
+from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
+from tests.simulation.scenarios import TENANT, scenario, summarise, write
 from tests.simulation.storage import Drive
 
 
@@ -37,3 +40,17 @@ def test_a_summary_is_excused_only_by_an_erasure_in_some_post_of_its_parent(eras
     if erased:
         history.erasures[second] = Erasure("t", s.Target(record=second))
     assert history.must_exist("child", ()) != erased
+
+
+@scenario()
+async def test_a_child_that_awaits_a_lost_post_is_built_once_the_client_has_posted_again(clients):
+    former, later = await write(clients), await write(clients)
+    await clients.post(parent := clients.history.word("a", TENANT), [former])
+    child = await summarise(clients, [], parent)
+    snapshot = await take_snapshot(clients)
+    await clients.post(parent, [later])
+    await clients.wait_complete(await clients.erase(former))
+    destroy(clients.world)
+    await restore_and_wait(clients, snapshot)
+    await asyncio.sleep(20)
+    assert [one.artifact for one in (await clients.read("list_jobs", request=s.JobsQuery(TENANT))).inputs] == [child]
