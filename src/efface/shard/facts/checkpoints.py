@@ -155,13 +155,14 @@ class Checkpoints:
             if self._has_earlier:
                 return
             earlier = await self._binding.earlier_entries()
-            ends = ends_of(self._state, self._shard, self._binding.held, earlier.ends)
-            if needs_proof(self._state, self._shard):  # the binder would keep the gap
+            if must_prove := needs_proof(self._state, self._shard):  # the binder would keep the gap
                 if not earlier.is_whole:
                     raise Incomplete(NO_ENTRIES)
                 if self._binding.held.has_gap:
                     raise Incomplete(NO_BINDER)
                 await self._primary.propose()  # a witness may have been recalled meanwhile
+            ends = ends_of(self._state, self._shard, self._binding.held, earlier.ends)
+            if must_prove:
                 require_witnessed(self._state, self._shard, ends, self._term - 1)
             if lacks_accepted_writes(self._state, self._shard, ends):
                 self._carbons.note_loss()
