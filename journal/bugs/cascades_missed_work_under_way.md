@@ -23,6 +23,7 @@ A shard sweeps once for each deletion. So any text that was on its way during th
 **Two more** were first only argued, and then shown in the simulation:
 
 - A snapshot kept a summary whose record was first written, cited and swept while that slice was being saved. Such a record is saved after
-  the artifacts, so it now has those saved again too.
+  the artifacts, so it now has those saved again too. At first any such record with a cascade did that, and a steady flow of them kept the snapshot
+  from ending. Now only one does that is swept, and in the lineage of an artifact that the same step has saved.
 - A post had no floor under its time before a cluster's first night. A primary now asks the voters for the time at its first post, and again
   after an hour, and runs on by its monotonic clock. Logging the time each hour would have made idle clusters write for ever.

@@ -1,6 +1,7 @@
 """Cascades beside late replies, handovers, overdue builds and losses."""
 
 import asyncio
+import itertools
 from contextlib import contextmanager
 from unittest.mock import patch
 
@@ -242,3 +243,26 @@ async def test_nor_one_of_a_record_that_came_and_went_while_it_was_being_saved(s
         snapshot = await taking
     await shop.restore(snapshot)
     await only_found(shop, "old")
+
+
+@simulated()
+async def test_a_snapshot_ends_though_new_records_keep_going_with_cascades(shop):
+    write, steps = saving._Step.write_dependent, itertools.count()
+
+    async def come_and_go(worker: int):
+        for name in (f"r{worker}-{number}" for number in itertools.count()):
+            await shop.store(record(name, "ticket", revision=1))
+            await shop.store(summary("digest", [name, "other"], CARD))
+            await shop.store(deletion(name, revision=2))
+
+    async def as_in_a_large_slice(step):
+        next(steps)
+        await asyncio.sleep(1.5)
+        return await write(step)
+
+    await shop.store(record("other", "text"))
+    for worker in range(2):
+        shop.world.spawn(come_and_go(worker))
+    await asyncio.sleep(0.5)
+    with patch.object(saving._Step, "write_dependent", as_in_a_large_slice):
+        assert await within(15, shop.world.spawn(shop.snapshot()).done), f"after {next(steps)} steps"

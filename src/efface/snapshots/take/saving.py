@@ -19,6 +19,8 @@ from efface.base.errors import Unavailable
 from efface.base.items import Item, Kind, artifact_detail
 from efface.bundle.stores.objects import ArchiveError, reserve
 from efface.engine.catalog import seqno_in
+from efface.engine.lineage.encoding import decode
+from efface.engine.lineage.sources import unpack
 from efface.engine.slice import size_of
 from efface.shard.writes.updates import cascade_in
 from efface.snapshots.bundle import LAST, KeyFile, View
@@ -106,6 +108,11 @@ def _layout_of(keys: KeyFile) -> tuple[list[str], list[int]]:
     return sorted({name for view in keys.views for name in view.rows}), [view.since for view in keys.views]
 
 
+def _cite_any(sources: list[bytes], records: list[int]) -> bool:
+    numbers = np.array(records, np.uint64)
+    return any(np.isin(decode(lineage.records), numbers).any() for each in sources for lineage in unpack(each))
+
+
 class _Step:
     """Each phase returns whether it has ended. It pauses only after it has read or written a whole file."""
 
@@ -123,6 +130,8 @@ class _Step:
         # Artifacts get files of their own: they are replaced far more often than records.
         self._drafts = {False: _Draft(), True: _Draft()}
         self._is_over = False
+        self._sources: list[bytes] = []  # of the artifacts that it has saved
+        self._swept: list[int] = []  # the numbers of the late records whose cascade had ended
         self.files: list[ContentFile] = []
 
     async def reuse(self, keys: KeyFile) -> bool:
@@ -204,12 +213,21 @@ class _Step:
                 for item in items:
                     if item.head.kind in (Kind.RECORD, Kind.REMOTE_RECORD) and self._late([item.head.key]):
                         await self._add_late(item)
+        if self._swept:
+            is_cited = await self._site.offload(partial(_cite_any, self._sources, self._swept))
+            self._progress.may_follow_sweep |= is_cited
         return not (waiting or self._progress.may_follow_sweep)
 
     async def _add_late(self, item: Item) -> None:
-        """A record that is saved after the artifacts may have been swept since. The next step saves those again."""
-        if item.head.kind in (Kind.RECORD, Kind.REMOTE_RECORD) and item.body and cascade_in(item):
-            self._progress.may_follow_sweep = True
+        """A record that is saved after its artifacts may have been swept since. The next step saves those again.
+
+        No other record may call for a step, or a steady flow of cascades would keep the snapshot from ending.
+        """
+        if (head := item.head).kind is Kind.ARTIFACT:
+            self._sources.append(head.sources)
+        elif head.kind in (Kind.RECORD, Kind.REMOTE_RECORD) and item.body:
+            cascade = cascade_in(item)
+            self._swept += [head.number] if cascade and not cascade.is_unswept else []
         await self._add(item)
 
     def _late(self, keys: Iterable[bytes]) -> list[bytes]:
