@@ -142,6 +142,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Jobs that keep failing, and simulated workers](jobs.md)
 - [The states of a job](job-states.md)
 - [Changing a tenant's model in place](changing-models.md)
+- [Keeping the old model serving](keep-serving.md)
 - [Deep backlogs](backlogs.md)
 - [How long rebuilds are held](rebuild-holds.md)
 - [Building a tenant at a time](rebuild-batching.md)

@@ -10,7 +10,7 @@ import pytest
 from click.testing import CliRunner
 
 from efface.cli.main import main
-from efface.client import Artifact, Chunk, Client, HasErasedSubject, Parent, Record
+from efface.client import Artifact, Chunk, Client, HasErasedSubject, Parent, Record, Refused
 from efface.client.worker import Content, Worker
 from efface.node.local import LocalCluster
 
@@ -166,6 +166,33 @@ def test_a_tenant_gets_a_larger_model_in_place_and_keeps_its_erasures(client, ow
     eventually(lambda: new.drain() is not None and not client.get_tenant(tenant).reembedding)
     found = efface("search", tenant, "--vector", "[0,0,1]", "--model", "large", "--json")
     assert ([hit["record"] for hit in found["hits"]], found["partial"]) == (["cy", "bob"], False)
+
+
+def test_the_old_model_serves_until_the_command_finishes_the_change(client, own, tenant, efface, tmp_path):
+    def found(vector, model=None):
+        reply = client.search(tenant, vector=vector, model=model)
+        return [hit.record for hit in reply.hits], reply.partial
+
+    client.put_records(
+        tenant, [Record("bob", ["bob"], [Chunk("a", [1, 0])]), Record("cy", ["cy"], [Chunk("b", [0, 1])])]
+    )
+    new = Worker(own, model="large")
+    new.embed(lambda texts: [[0, text == "a", text == "b"] for text in texts])
+    assert client.reembed(tenant, model="other", keep_serving=True).records == 2
+    assert efface("reembed", tenant, "--cancel", "--yes", "--json")["next_model"] is None
+    assert efface("reembed", tenant, "--model", "large", "--dim", "3", "--keep-serving", "--json")["records"] == 2
+    with pytest.raises(Refused, match="2 items lack"):
+        client.finish_reembed(tenant, "large")
+    row = {"id": "bob", "subjects": ["bob"], "chunks": [{"text": "a", "vector": [0, 1, 0]}]}
+    (path := tmp_path / "new.jsonl").write_text(json.dumps(row))
+    efface("import", tenant, str(path), "--model", "large")
+    eventually(lambda: found([0, 1, 0], "large") == (["bob"], True))
+    eventually(lambda: new.drain() is not None and found([0, 0, 1], "large") == (["cy", "bob"], False))
+    assert (found([1, 0]), client.get_tenant(tenant).next_model.done) == ((["bob", "cy"], False), 2)
+    info = efface("reembed", tenant, "--finish", "--model", "large", "--yes", "--json")
+    assert (info["model"], info["dim"], found([0, 1, 0], "large")) == ("large", 3, (["bob", "cy"], False))
+    with pytest.raises(Refused, match="model is `large`"):
+        found([1, 0])
 
 
 def post_builds(client, tenant, count):

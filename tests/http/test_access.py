@@ -34,7 +34,8 @@ CUSTODIANS = {"list_custodians", "get_custodian"}
 ALLOWED = {
     "read": ANYONE | {"get_tenant", "get_record", "get_artifact", "search", "suggest", "scan", "gate"} | LOOKUPS,
     "write": ANYONE
-    | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense", "reembed", "put_aliases"},
+    | {"get_tenant", "put_tenant", "write_records", "write_artifacts", "condense", "reembed", "put_aliases"}
+    | {"finish_reembed", "cancel_reembed"},
     "erase": ANYONE | FOLLOWING | {"near", "erase", "create_request"},
     "worker": ANYONE | {"lease_jobs", "complete_jobs", "extend_leases", "fail_jobs", "backlogs"},
     "audit": ANYONE
@@ -74,6 +75,7 @@ BODIES = {
     "put_retention": {"rules": []},
     "take_key": {"key": "0" * 64},
     "rotate_keys": {"authority": {"public_key": "", "sealed_key": ""}, "admissions": {}},
+    "finish_reembed": {"model": "x"},
     "finish_upgrade": {"version": 7},
     "add_node": {"name": "n9", "host": "127.0.0.1", "port": 27000},
 }

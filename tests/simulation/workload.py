@@ -52,6 +52,8 @@ class Workload:
             tokens.churn: 0.4,
             tokens.try_revoked: 0.6,
         }
+        if self._world.seed % 2:
+            weights[lambda tenant: clients.models.add_second_vectors(tenant.name)] = 5
         if self._random.random() < 0.4:
             weights[self._use_snapshots] = 2.5
         self._weights = {action: weight * self._random.choice((0.3, 1, 1, 2)) for action, weight in weights.items()}
@@ -156,7 +158,7 @@ class Workload:
             await self._clients.read("write_artifacts", tenant.name, s.WriteArtifacts([digest]))
 
     async def _embed_again(self, tenant: Tenant) -> None:
-        await self._clients.read("change_model", tenant.name, s.Reembed(rebuild=self._random.random() < 0.5))
+        await self._clients.models.embed_again(tenant.name, rebuild=self._random.random() < 0.5)
 
     async def _read(self, tenant: Tenant, node: str = "") -> None:
         clients, rng = self._clients, self._random

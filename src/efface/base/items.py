@@ -44,10 +44,36 @@ class Head(Struct, array_like=True, frozen=True, gc=False):
         return self.deleted and not self.version and self.kind is Kind.RECORD
 
 
+class NextVector(NamedTuple):
+    """A chunk's vector of the model that its tenant is changing to with `keep_serving` (engine/next_vectors.py)."""
+
+    model_at: int  # of the chunk's own `vector`
+    version: int  # as in `NextModel`
+    vector: bytes  # empty if no worker could embed the chunk
+
+
 class Chunk(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):
     text: str
     vector: bytes | None = None  # little-endian float32 of length 1
-    model: int = 0  # the tenant's `model_at` when it was written (engine/renewal.py)
+    # The tenant's `model_at` when it was written (engine/renewal.py). A second vector shares this field, so that other
+    # chunks take no byte for it, and the one comparison that finds an earlier model finds that too.
+    model: int | NextVector = 0
+
+    @property
+    def model_at(self) -> int:
+        return self.model if isinstance(self.model, int) else self.model.model_at
+
+    @property
+    def next(self) -> NextVector | None:
+        return None if isinstance(self.model, int) else self.model
+
+    def with_next(self, version: int, vector: bytes | None) -> "Chunk":
+        model_at = self.model_at
+        return Chunk(self.text, self.vector, model_at if vector is None else NextVector(model_at, version, vector))
+
+    def vector_of(self, version: int) -> bytes | None:
+        """Of a chunk as it is stored, where the vector of a model that was once the next may still be the second."""
+        return self.model.vector if not isinstance(self.model, int) and self.model.version == version else self.vector
 
 
 class Body(Struct, array_like=True, frozen=True, gc=False, omit_defaults=True):

@@ -196,7 +196,7 @@ def import_file(
     def read(file: TextIO, layout: Layout) -> Iterator[Parsed]:
         file.seek(0)
         rows = _read(file, file_format, layout)
-        rows = of_one_size(rows if literal_ids else unrounded(rows), partial(_dim, client, tenant))
+        rows = of_one_size(rows if literal_ids else unrounded(rows), partial(_dim, client, tenant, model))
         for line, record in rows:
             if not isinstance(record, str):
                 record.merge |= merge and not record.redact
@@ -296,8 +296,10 @@ def _conclude(tally: Tally, path: Path) -> None:
         raise Stop(Exit.BAD_INPUT, f"{path} has no rows")
 
 
-def _dim(client: Client, tenant: str) -> int | None:
-    return info.dim if (info := client.get_tenant(tenant)) else None
+def _dim(client: Client, tenant: str, model: str | None) -> int | None:
+    if not (info := client.get_tenant(tenant)):
+        return None
+    return info.next_model.dim if info.next_model and info.next_model.model == model else info.dim
 
 
 def _read(file: TextIO, file_format: str, layout: Layout) -> Iterator[Parsed]:

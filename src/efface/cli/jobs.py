@@ -5,7 +5,7 @@ import time
 import click
 
 from efface.api.limits import DIMENSIONS
-from efface.api.schemas import Backlogs, RecipeBacklog
+from efface.api.schemas import Backlogs, RecipeBacklog, Reembedding, TenantInfo
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import ID, confirm, json_option, with_client, yes_option
 from efface.cli.output import print_json, printable, say, table
@@ -82,26 +82,65 @@ def retry(
 @click.option("--model", type=ID, help="A name for the new model. Only workers that give this name will embed.")
 @click.option("--dim", type=click.IntRange(1, DIMENSIONS), help="The size of its vectors, if that changes.")
 @click.option("--rebuild", is_flag=True, help="Have the artifacts with a recipe built again, not just embedded.")
-@click.option("--wait", is_flag=True, help="Return only once searches by vector are whole again.")
+@click.option("--keep-serving", is_flag=True, help="Keep the old model's vectors and callers until --finish.")
+@click.option("--finish", is_flag=True, help="End a change with --keep-serving: drop the old model. Needs --model.")
+@click.option("--force", is_flag=True, help="With --finish: even if some items lack their new vectors.")
+@click.option("--cancel", is_flag=True, help="End a change with --keep-serving: drop the new model.")
+@click.option("--wait", is_flag=True, help="Return only once searches by the new model's vectors are whole.")
 @yes_option
 @json_option
 @with_client
 def reembed(
-    client: Client, tenant: str, model: str | None, dim: int | None, rebuild: bool, wait: bool, yes: bool, as_json: bool
+    client: Client,
+    tenant: str,
+    model: str | None,
+    dim: int | None,
+    rebuild: bool,
+    keep_serving: bool,
+    finish: bool,
+    force: bool,
+    cancel: bool,
+    wait: bool,
+    yes: bool,
+    as_json: bool,
 ) -> None:
     """Change a tenant's embedding model, and queue all of its text to be embedded again.
 
-    The old vectors are dropped at once. Searches by vector are partial until workers have made the new ones.
+    Without --keep-serving, the old vectors are dropped at once, and searches by vector are partial until workers have
+    made the new ones.
     """
-    if model is None and dim is None:
+    if keep_serving + finish + cancel + rebuild > 1:
+        raise click.UsageError("give only one of --keep-serving, --finish, --cancel and --rebuild")
+    if force and not finish:
+        raise click.UsageError("--force needs --finish")
+    if (cancel and model) or ((cancel or finish) and dim):
+        raise click.UsageError("--cancel takes no --model, and neither it nor --finish takes --dim")
+    if model is None and (keep_serving or finish):
+        raise click.UsageError("give the new model's name with --model")
+    if model is None and dim is None and not cancel:
         raise click.UsageError("give the new model a name with --model, or its other size with --dim")
-    if not yes:
-        confirm(f"Drop every vector of {printable(tenant)} for good, also those that came with a write?")
-    queued = client.reembed(tenant, model=model, dim=dim, rebuild=rebuild)
-    if as_json:
-        print_json(queued)
+    if not (yes or keep_serving):
+        which = "of the new model" if cancel else "of the old model" if finish else "that it has"
+        confirm(f"For {printable(tenant)}, drop every vector {which} for good, also those that came with a write?")
+    reply: TenantInfo | Reembedding
+    if cancel or finish:
+        reply = client.finish_reembed(tenant, model, force=force) if model else client.cancel_reembed(tenant)
+        lines = [f"Its only model is {printable(reply.model or 'the unnamed one')}."]
     else:
-        say(f"Queued {queued.records:,} records and {queued.artifacts:,} artifacts. See `efface jobs list`.")
-        say("Searches by vector are partial until all of them have their new vectors.")
-    while wait and (info := client.get_tenant(tenant)) and info.reembedding:
+        reply = client.reembed(tenant, model=model, dim=dim, rebuild=rebuild, keep_serving=keep_serving)
+        lines = [
+            f"Queued {reply.records:,} records and {reply.artifacts:,} artifacts. See `efface jobs list`.",
+            "The old model keeps serving until --finish."
+            if keep_serving
+            else "Searches by vector are partial until all of them have their new vectors.",
+        ]
+    if as_json:
+        print_json(reply)
+    else:
+        say("\n".join(lines))
+    while wait and (info := client.get_tenant(tenant)) and _lacks_vectors(info):
         time.sleep(POLL_S)
+
+
+def _lacks_vectors(tenant: TenantInfo) -> bool:
+    return tenant.next_model.done < tenant.next_model.total if tenant.next_model else tenant.reembedding

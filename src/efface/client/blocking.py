@@ -164,6 +164,8 @@ class Client:
     jobs = _call(AsyncClient.jobs)
     retry_jobs = _call(AsyncClient.retry_jobs)
     reembed = _call(AsyncClient.reembed)
+    finish_reembed = _call(AsyncClient.finish_reembed)
+    cancel_reembed = _call(AsyncClient.cancel_reembed)
     cluster = _call(AsyncClient.cluster)
     settings = _call(AsyncClient.settings)
     put_settings = _call(AsyncClient.put_settings)

@@ -70,29 +70,31 @@ async def read_content(slice_: Slice) -> None:
 
     Damage closes the replica, whose next load doubts the files.
     """
-    store, index, env = slice_.segment_store, slice_.index, slice_.context.env
+    store, env = slice_.segment_store, slice_.context.env
 
     async def check(segment: Segment) -> None:
         async with aclosing(store.parcels(segment, with_frames=False)) as parcels:
             async for parcel in parcels:
                 slice_.require_open()
                 env.metrics["efface_start_checked_bytes_total"] += parcel.nbytes
-                if index.has_spare_memory:
+                if (index := slice_.index).has_spare_memory:
                     heads = parcel.heads()
                     keys = slice_.unconfirmed.masked(heads.keys)
-                    index.cache(keys, heads.fields["chunks"], partial(Fine.of_blocks, parcel.blocks()))
+                    index.cache(
+                        keys, heads.fields["chunks"], partial(Fine.of_blocks, parcel.blocks(), model=index.model)
+                    )
 
     with slice_.closing_on_failure():
         while store.unchecked and not slice_.closed:
             try:
                 # It does not give way to searches while it fills the memory, since a row on disk costs them far more.
                 checking = check(store.unchecked[-1])
-                await (checking if index.has_spare_memory else env.pace.run(checking))
+                await (checking if slice_.index.has_spare_memory else env.pace.run(checking))
             except Corrupt:
                 async with slice_.upkeep:  # a purge may have been writing to the table
                     await check(store.unchecked[-1])
             store.unchecked.pop()
-        index.end_start()
+        slice_.index.end_start()
         slice_.context.on_change(slice_)
 
 
@@ -174,7 +176,7 @@ class _Loading:
         slice_.enter_framed(framed.only(passing))
         self._metrics['efface_start_items_total{from="index_frame"}'] += int(np.count_nonzero(passing))
         keys = framed.heads.keys
-        self._loader.note_unframed(keys[framed.frames.numbers("parser") != slice_.parser].tolist(), is_stale=True)
+        self._loader.note_unframed(keys[slice_.are_stale(framed.frames)].tolist(), is_stale=True)
         left: list[bytes] = keys[~passing].tolist()
         return left
 
@@ -221,7 +223,7 @@ class _Loading:
                     self._kept[segment] = front
                 region, newest = frames_in(self._slice.context.cipher, segment, front)
                 items += len(region)
-                if not self._slice.are_current(newest).any():
+                if self._index.next or not self._slice.are_current(newest).any():
                     continue
                 numbers, dim = region.list_numbers(), int(newest.numbers("dim")[0])
                 rows += len(numbers.lists)

@@ -3,10 +3,14 @@
 Every chunk names its model. A slice shows and admits an item only in the form that `renewed` gives it: without those
 vectors, and with the job that makes new ones. That form depends only on the item and the log, and keeps the seqno. So
 all replicas agree on it with no write, and so does a snapshot, a moved range or a late write from before the change.
+
+A chunk's second vector (next_vectors.py) stays while its model is the tenant's next, becomes the chunk's own when that
+change is finished, and is dropped otherwise.
 """
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from operator import is_
 
 from msgspec.structs import replace
 
@@ -34,33 +38,56 @@ def renewed(item: Item, tenant: Tenant) -> Item:
 
 
 def _renew(item: Item, body: Body, tenant: Tenant) -> Item:
-    model = tenant.model_at
-    chunks = [renewed_chunk(chunk, model) for chunk in body.chunks]
+    model, chunks = tenant.model_at, [_current(chunk, tenant) for chunk in body.chunks]
+    if all(map(is_, chunks, body.chunks)):
+        return item
+    pairs = enumerate(zip(body.chunks, chunks, strict=True))
+    changed = {at: bool(new.vector) for at, (old, new) in pairs if old.model_at != model or old.vector != new.vector}
+    if not changed:
+        return Item(item.head, replace(body, chunks=chunks))
     if item.head.kind is Kind.ARTIFACT:
-        return with_job(Item(item.head, replace(body, chunks=chunks)), _artifact_job(item, body, tenant))
-    job, detail = _record_job(body, model)
-    return Item(replace(item.head, job=job), replace(body, chunks=chunks, detail=detail))
+        job = _embedded(job_of(item)) if changed[0] else _artifact_job(item, body, tenant)
+        return with_job(Item(item.head, replace(body, chunks=chunks)), job)
+    recipe, detail = _record_job(body, changed)
+    return Item(replace(item.head, job=recipe), replace(body, chunks=chunks, detail=detail))
+
+
+def _current(chunk: Chunk, tenant: Tenant) -> Chunk:
+    if second := chunk.next:
+        if second.version == tenant.promoted and second.vector:
+            return Chunk(chunk.text, second.vector, tenant.model_at)
+        if second.version != tenant.next_version:
+            chunk = chunk.with_next(0, None)
+    return renewed_chunk(chunk, tenant.model_at)
 
 
 def renewed_chunk(chunk: Chunk, model: int) -> Chunk:
-    return chunk if chunk.model == model else Chunk(chunk.text, None, model)
+    return chunk if chunk.model_at == model else Chunk(chunk.text, None, model)
 
 
-def _record_job(body: Body, model: int) -> tuple[str, bytes]:
-    """What was set aside gets another chance. But only its writer can give a chunk with no text another vector."""
+def _record_job(body: Body, changed: dict[int, bool]) -> tuple[str, bytes]:
+    """`changed` are the chunks whose model has changed, with whether each has a vector of the new one.
+
+    What was set aside gets another chance. But only its writer can give a chunk with no text another vector.
+    """
     detail, chunks = record_detail(body.detail), body.chunks
-    was_aside, earlier = set(detail.set_aside), {at for at, chunk in enumerate(chunks) if chunk.model != model}
+    was_aside, earlier = set(detail.set_aside), {at for at, has_vector in changed.items() if not has_vector}
     textless = {at for at in earlier if not chunks[at].text and (chunks[at].vector or at in was_aside)}
-    aside = was_aside - earlier | textless
-    is_due = any(at not in aside and (at in earlier or not chunk.vector) for at, chunk in enumerate(chunks))
-    lost = {at for at in earlier if chunks[at].vector}.union(detail.outdated)
+    aside = was_aside - changed.keys() | textless
+    is_due = any(at not in aside and not changed.get(at, chunk.vector) for at, chunk in enumerate(chunks))
+    lost = {at for at in earlier if chunks[at].vector}.union(at for at in detail.outdated if not changed.get(at))
     detail = replace(detail, outdated=tuple(sorted(lost)), set_aside=tuple(sorted(aside)))
-    return EMBED if is_due else SET_ASIDE + EMBED, encode_detail(detail)
+    return EMBED if is_due else SET_ASIDE + EMBED if aside else "", encode_detail(detail)
+
+
+def _embedded(job: Job) -> Job:
+    job = job._replace(state=State.NONE) if job.state is State.EMBED_ASIDE else job.after(Event.EMBEDDED)
+    return job._replace(owes_vector=False)
 
 
 def _artifact_job(item: Item, body: Body, tenant: Tenant) -> Job:
     job, [content] = job_of(item).after(Event.MODEL_CHANGED), body.chunks
-    builds = job.state is State.BUILD or not content.text or content.model < tenant.rebuilt_at
+    builds = job.state is State.BUILD or not content.text or content.model_at < tenant.rebuilt_at
     if builds and artifact_detail(body.detail).recipe:
         return job._replace(state=State.BUILD, owes_vector=bool(content.text))
     if not content.text:

@@ -1,7 +1,7 @@
 """The items of one slice that wait for a job. A backlog is nearly all records to embed, and each is one bit."""
 
 from array import array
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from efface.base.items import EMBED, Head, Kind
 from efface.engine.heads import keys_in
@@ -45,6 +45,10 @@ class Waiting:
         pages = (self._heads.numbers_at(self._heads.find(keys_in(b"".join(keys)))) // PAGE).tolist()
         pairs = zip(keys, pages, strict=True)
         return [key for key, page in pairs if key in self.by_key or (page in self.pages and key in self)]
+
+    def numbers(self) -> Iterator[range]:
+        """Ranges that hold the number of every record that waits now."""
+        return (range(page * PAGE, (page + 1) * PAGE) for page in list(self.pages))
 
     def add(self, head: Head) -> None:
         if head.kind is not Kind.RECORD or head.job != EMBED or not head.number:

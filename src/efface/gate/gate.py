@@ -63,7 +63,7 @@ class Gate:
         serving, applied, is_hiding_any = standing
         if not serving or tenant.handing_over:
             return Verdict.CLOSED
-        if applied < tenant.erased_at or applied < tenant.model_at:
+        if applied < tenant.erased_at or applied < tenant.model_at or applied < tenant.next_model_at:
             return Verdict.LAGGING
         if (changed := tenant.language_at) and (applied < changed or self._board.may_have_old_words(shard, changed)):
             return Verdict.LAGGING

@@ -12,9 +12,10 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Call
 from efface.base.tasks import attempt_all_for_client, attempt_for_client, now_s
 from efface.cluster.control import commands as c
-from efface.cluster.control.model import Tenant
+from efface.cluster.control.model import NextModel, Tenant
 from efface.erasure.cursors import bad_cursor
-from efface.server.front import Front, not_found
+from efface.server.describing import Describing
+from efface.server.front import not_found
 from efface.shard.jobs import calls
 from efface.shard.routing import ask_primary
 
@@ -26,7 +27,7 @@ _CONDENSE_CURSOR = re.compile("([0-9]{1,4})-([0-9]{1,19})")  # shards done in th
 _LIST_CURSOR = re.compile("[0-9a-f]{64}")
 
 
-class Backlog(Front):
+class Backlog(Describing):
     async def backlogs(self, request: s.BacklogsQuery) -> s.Backlogs:
         """It waits for no shard long, since it is asked when something is wrong."""
         key, shards = self._shards_of(request.tenant)
@@ -110,24 +111,94 @@ class Backlog(Front):
         return [answer for answer in answers if answer is not None]
 
     async def reembed(self, tenant: str, request: s.Reembed) -> s.Reembedding:
+        if request.keep_serving:
+            return await self._begin_next_model(tenant, request)
         known = self.living(self.tenant_key(tenant))
-        if known and request.if_model_version in (None, known.model_at):
+        if known and not known.next_model and request.if_model_version in (None, known.model_at):
             _require_another_model(known, request)
         return await self.change_model(tenant, request)
 
     async def change_model(self, tenant: str, request: s.Reembed) -> s.Reembedding:
-        if (known := self.living(key := self.tenant_key(tenant))) is None:
-            raise not_found("tenant")
+        key, known = self._known(tenant)
         follows = known.model_at if request.if_model_version is None else request.if_model_version
         model = known.model if request.model is None else request.model
         await self.decide(c.ChangeModel(key, follows, model, request.dim or 0, request.rebuild))
         if known.gone:
             raise not_found("tenant")
+        if known.next_model:
+            raise _still_changing(known.next_model)
         is_as_asked = known.model == model and request.dim in (None, known.dim)
         if known.model_at <= follows or not is_as_asked or (request.rebuild and known.rebuilt_at <= follows):
-            raise Refused(409, "model_changed", f"the tenant's `model_version` is {known.model_at}, not {follows}")
+            raise _model_changed(known, follows)
+        return await self._follow_new_model(tenant)
+
+    def _known(self, tenant: str) -> tuple[bytes, Tenant]:
+        if (known := self.living(key := self.tenant_key(tenant))) is None:
+            raise not_found("tenant")
+        return key, known
+
+    async def _follow_new_model(self, tenant: str) -> s.Reembedding:
         counts = await self._ask_shards(tenant, calls.FollowNewModel)
         return s.Reembedding(sum(records for records, _ in counts), sum(artifacts for _, artifacts in counts))
+
+    # With `keep_serving`. A repeat logs its command again, to no effect, so that it too waits for the bundle.
+
+    async def _begin_next_model(self, tenant: str, request: s.Reembed) -> s.Reembedding:
+        self.state.require_version(7, "`keep_serving`")
+        (key, known), model = self._known(tenant), request.model or ""
+        follows = known.model_at if request.if_model_version is None else request.if_model_version
+        if not known.next_model and follows == known.model_at:
+            if model == known.model:
+                raise Refused(409, "same_model", "the tenant's model has this name already; give a new one as `model`")
+            if not (request.dim or known.dim):
+                raise Refused(400, "bad_request", "the tenant has no `dim` yet, so give that of the new model")
+        await self.decide(c.BeginNextModel(key, follows, model, request.dim or known.dim))
+        if not (coming := self._known(tenant)[1].next_model):
+            raise _model_changed(known, follows)
+        if coming.name != model or request.dim not in (None, coming.dim):
+            raise _still_changing(coming)
+        return await self._follow_new_model(tenant)
+
+    async def finish_reembed(self, tenant: str, request: s.FinishReembed) -> s.TenantInfo:
+        self.state.require_version(7, "`reembed/finish`")
+        key, known = self._known(tenant)
+        version, position = known.next_version, self.state.position
+        _require_newest_model(known, request.model)
+        counts = await self._ask_shards(tenant, calls.CountNextVectors) if version else []
+        if (
+            (left := sum(total - done for done, total in counts))
+            and not request.force
+            and known.next_version == version
+        ):
+            problem = f"{left:,} items lack the vectors of `{request.model}`; see `efface jobs list`, or give `force`"
+            raise Refused(409, "not_embedded", problem)
+        await self.decide(c.FinishNextModel(key, version, 0 if left else position))
+        if self._known(tenant)[1].model != request.model:
+            raise Refused(409, "wrong_model", f"the change to `{request.model}` has just been cancelled")
+        await self._follow_new_model(tenant)
+        return await self.get_tenant(tenant)
+
+    async def cancel_reembed(self, tenant: str) -> s.TenantInfo:
+        self.state.require_version(7, "cancelling `reembed`")
+        key, known = self._known(tenant)
+        await self.decide(c.CancelNextModel(key, known.next_version))
+        return await self.get_tenant(tenant)
+
+
+def _require_newest_model(tenant: Tenant, named: str) -> None:
+    if tenant.next_model and named != tenant.next_model.name:
+        raise Refused(409, "wrong_model", f"this tenant's model is changing to `{tenant.next_model.name}`")
+    if not tenant.next_model and named != tenant.model:
+        raise Refused(409, "wrong_model", f"this tenant's model is not changing to `{named}`")
+
+
+def _model_changed(tenant: Tenant, follows: int) -> Refused:
+    return Refused(409, "model_changed", f"the tenant's `model_version` is {tenant.model_at}, not {follows}")
+
+
+def _still_changing(model: NextModel) -> Refused:
+    problem = f"this tenant's model is changing to `{model.name}`, of {model.dim} dimensions"
+    return Refused(409, "reembedding", f"{problem}; finish or cancel that first")
 
 
 def _require_another_model(tenant: Tenant, request: s.Reembed) -> None:

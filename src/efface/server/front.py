@@ -25,7 +25,7 @@ T = TypeVar("T")
 COORDINATOR_S = 10.0
 
 _KEPT_BY_A_RESTORE = c.Irrevocable | c.AddToken | c.ChangeSettings | c.Entrust | c.ChangeModel | c.ChangeLanguage
-_KEPT_BY_A_RESTORE |= c.SetRetention | c.HoldInForce
+_KEPT_BY_A_RESTORE |= c.SetRetention | c.HoldInForce | c.NextModelChange
 
 
 class Front:

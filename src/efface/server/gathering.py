@@ -71,7 +71,8 @@ class Gatherer:
                 for each in gatherings
                 if not each.reply.done()
                 and not (tenant := self._state.tenants[each.key]).gone
-                and max(tenant.model_at, tenant.language_at, tenant.moved_at) <= each.call.position
+                and max(tenant.model_at, tenant.next_model_at, tenant.language_at, tenant.moved_at)
+                <= each.call.position
                 and (view := self._index.view(at, each.key, tenant, each.call.shards, standings))
             ]
             gated = [(view, each.call.query) for each, view in passed]
@@ -136,6 +137,13 @@ def _is_plain_and_whole(call: Gather) -> bool:
     return call.whole and is_plain(query := call.query) and not query.only_count and not query.statistics
 
 
+def require_model(query: Query, tenant: Tenant, position: int) -> None:
+    """Of a query that was checked at this position. A next model's stays good when that becomes the present one."""
+    is_kept = query.model in (tenant.next_version, tenant.promoted) if query.model else tenant.model_at <= position
+    if query.vector and not is_kept:
+        raise Unavailable(NEW_MODEL)
+
+
 def require_language(query: Query, tenant: Tenant) -> None:
     if query.text and query.language != tenant.language:
         raise Unavailable("the tenant's language has just changed")
@@ -145,7 +153,6 @@ def _overtaken(call: Gather, tenant: Tenant) -> Share | None:
     """The reply, if the tenant has gone or its records have moved since the call was made."""
     if tenant.gone:
         return Share(call.shards, Gathered([], [], False))
-    if call.query.vector and tenant.model_at > call.position:
-        raise Unavailable(NEW_MODEL)
+    require_model(call.query, tenant, call.position)
     require_language(call.query, tenant)
     return Share([], moved_at=tenant.moved_at) if tenant.moved_at > call.position else None

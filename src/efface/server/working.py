@@ -106,6 +106,7 @@ class Working(Front):
         tickets = [self._ticket(grant, at, result.token) for at, result in enumerate(request.results)]
         for at, (ticket, result) in enumerate(zip(tickets, request.results, strict=True)):
             _check_outputs(at, ticket, result)
+        await self.follower.reach(max((ticket.next_version for ticket in tickets), default=0))
         dims: dict[bytes, int] = {}
         results = [(t, self._outputs(t, result, dims)) for t, result in zip(tickets, request.results, strict=True)]
         if request.check:
@@ -127,8 +128,8 @@ class Working(Front):
             for at, answer in zip(places, some, strict=True):
                 answers[at] = answer
 
-        by_slice = group([(ticket.shard, ticket.tenant) for ticket in tickets])
-        await asyncio.gather(*(attempt_for_client(ask(shard, key, at)) for (shard, key), at in by_slice.items()))
+        by_slice = group([(ticket.shard, ticket.tenant, ticket.next_version) for ticket in tickets])
+        await asyncio.gather(*(attempt_for_client(ask(shard, key, at)) for (shard, key, _), at in by_slice.items()))
         return answers
 
     def _ticket(self, grant: s.Grant, at: int, token: str) -> calls.Ticket:
@@ -141,13 +142,14 @@ class Working(Front):
         return ticket
 
     def _outputs(self, ticket: calls.Ticket, result: s.JobResult, dims: dict[bytes, int]) -> list[Chunk]:
-        if ticket.model_at < self.state.tenants[ticket.tenant].model_at:  # its lease has ended, whatever its size
-            return []
+        tenant = self.state.tenants[ticket.tenant]
+        if ticket.model_at < tenant.model_at or 0 < ticket.next_version < tenant.next_model_at:
+            return []  # its lease has ended, whatever its size
 
         def checked(vector: s.Vector) -> bytes:
-            return unit(
-                vector, dims.setdefault(ticket.tenant, self.state.tenants[ticket.tenant].dim or dimensions(vector))
-            )
+            if ticket.next_version and tenant.next_model:
+                return unit(vector, tenant.next_model.dim)
+            return unit(vector, dims.setdefault(ticket.tenant, tenant.dim or dimensions(vector)))
 
         return [Chunk(out.text or "", None if out.vector is None else checked(out.vector)) for out in result.outputs]
 

@@ -27,7 +27,7 @@ class Renewing:
         self._slices: dict[Slice, None] = {}
         self._stirred, self._rewording = Signal(), dict.fromkeys(replicas, 0)
         follower.on_command.append(self._on_command)
-        changes = (max(tenant.model_at, tenant.language_at) for tenant in self._state.tenants.values())
+        changes = (max(one.model_at, one.next_model_at, one.language_at) for one in self._state.tenants.values())
         self._tell_readers(max(changes, default=0), replicas)
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
@@ -36,6 +36,8 @@ class Renewing:
             self._begin(command.tenant, renewing.change_model)
         elif isinstance(command, c.ChangeLanguage) and state.tenants[command.tenant].language_at == state.position:
             self._begin(command.tenant, renewing.change_language)
+        elif isinstance(command, c.NextModelChange) and state.tenants[command.tenant].next_model_at == state.position:
+            self._begin(command.tenant, renewing.follow_next_model)
 
     def _begin(self, tenant: bytes, change: Callable[[Slice], None]) -> None:
         shards = list(filter(self._replicas.__contains__, self._state.tenants[tenant].shards))
@@ -48,7 +50,9 @@ class Renewing:
         self._stirred.notify()
 
     def _take_stock(self) -> None:
-        self._slices = {slice_: None for slice_ in self._slices if slice_.is_renewing}
+        self._slices = {
+            slice_: None for slice_ in self._slices if slice_.is_open and (slice_.renewal or slice_.filling)
+        }
         changes = (
             (self._state.tenants[one.tenant].language_at, one.shard)
             for one in self._slices

@@ -78,6 +78,7 @@ class StateFields(Keyring, Struct):
     retention: Annotated[Retention, since(7)] = msgspec.field(default_factory=Retention)
     aliased_at: Annotated[dict[bytes, int], since(7)] = {}  # by tenant: the position before its first alias
     holds: Annotated[Holds, since(7)] = msgspec.field(default_factory=Holds)
+    next_embedding: Annotated[dict[bytes, Reembedding], since(7)] = {}  # as `reembedding`, for tenants' next models
 
     def note(self, shard: int, event: Event, nodes: Iterable[str]) -> None:
         self.shards[shard] = self.shards[shard].after(event, nodes)

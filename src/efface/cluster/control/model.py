@@ -3,13 +3,14 @@
 from bisect import bisect_right
 from collections.abc import Container, Iterable, Mapping
 from functools import cached_property
-from typing import Literal
+from typing import Annotated, Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from efface.base.config.settings import Member
 from efface.base.spellings import SubjectMatch
+from efface.base.versions import since
 from efface.cluster.control.holders import IN_SYNC, MEMBERS, NO_HOLDER, WRITERS, Doubt, Event, Holder, Role
 
 SLOTS = 1 << 16
@@ -204,6 +205,14 @@ class Move(Struct, array_like=True, frozen=True):
         return self.first <= slot_of(record) < self.end
 
 
+class NextModel(Struct, array_like=True, frozen=True):
+    """The embedding model that a tenant is changing to, while its present one keeps serving."""
+
+    name: str
+    dim: int
+    version: int  # the position at which that began
+
+
 class Tenant(Struct, array_like=True, gc=False):
     sealed_name: bytes
     shards: tuple[int, ...] = ()  # none until its first write; the first one holds the artifacts that clients post
@@ -226,9 +235,16 @@ class Tenant(Struct, array_like=True, gc=False):
     redacted_at: int = 0  # the position of its latest redaction
     former_ranges: tuple[tuple[int, int, int], ...] = ()  # the first slot, end and shard of each that has moved on
     erased_before_upgrade: int = 0  # its `erased_at` when the cluster left release 0.2.0 (engine/old_meta.py)
-    language_at: int = 0  # the position at which its language last changed
+    language_at: int = 0  # the position at which its language last changed, or its index was replaced
     passing: tuple[tuple[int, int], ...] = ()  # each home whose summaries may be going to the first shard, since when
     passing_at: int = 0  # the position at which that last began
+    next_model: Annotated[NextModel | None, since(7)] = None
+    next_model_at: Annotated[int, since(7)] = 0  # the position at which that last came or went
+    promoted: Annotated[int, since(7)] = 0  # if its present model was once the next one, the `version` of that
+
+    @property
+    def next_version(self) -> int:
+        return self.next_model.version if self.next_model else 0
 
     @property
     def moved_at(self) -> int:

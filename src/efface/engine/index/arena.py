@@ -68,6 +68,11 @@ def scope_of(tenant: bytes) -> int:
     return int.from_bytes(tenant[:2]) or 1
 
 
+def next_name(tenant: bytes) -> bytes:
+    """By which the directory knows the index of the tenant's next model. It has the same scope and bucket."""
+    return tenant[:-1] + bytes([tenant[-1] ^ 1])
+
+
 class Arena:
     """The mapping lasts as long as this or any view of it, whether or not `fd` stays open."""
 
@@ -145,6 +150,9 @@ class Arena:
                     found.append(entry)
                 entry = self.words[entry // 8 + NEXT]
         return found
+
+    def rename(self, entry: int, tenant: bytes) -> None:
+        self.bytes[entry + 8 * NAME : entry + 8 * NAME + len(tenant)] = tenant
 
     def folder(self, entry: int) -> bytes:
         start = entry + 8 * NAME + NAME_FORMAT.size

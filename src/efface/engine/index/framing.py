@@ -32,20 +32,31 @@ def is_needed_at_start(detail: RecordDetail) -> bool:
     return bool(has_work or detail.cascade or detail.suggest or detail.birth or detail.life)
 
 
+def _encoded(vectors: list[bytes], dim: int) -> tuple[int, int, bytes]:
+    """Their dimensions, the bytes of each one's code, and all the codes."""
+    sizes = set(map(len, vectors))
+    dim = dim or max(sizes, default=0) // 4
+    if not sizes <= {4 * dim} or dim > lib.MAX_DIM:
+        raise ValueError(f"every vector of a slice must have the same size, of at most {lib.MAX_DIM} dimensions")
+    code = Code.of(dim)
+    encoded = bytearray((code_bytes := 4 * code.lines) * len(vectors))
+    lib.encode_rows(b"".join(vectors), len(vectors), dim, code.bits, SIGNS, u32(encoded))
+    return dim, code_bytes, bytes(encoded)
+
+
+def recoded(frame: IndexFrame, body: Body, dim: int) -> IndexFrame:
+    """For a body that differs from the frame's only in its vectors."""
+    dim, _, codes = _encoded([chunk.vector for chunk in body.chunks if chunk.vector], dim)
+    return msgspec.structs.replace(frame, dim=dim if codes else 0, codes=codes)
+
+
 def frames_of(
     items: Sequence[tuple[Head, Body]], dim: int, more_tags: MoreTags, parsed: Parsed, language: str
 ) -> list[IndexFrame]:
     """Of items that have chunks. They lack their locators. `dim` is the slice's, if it has one yet."""
     vectors = [[chunk.vector for chunk in body.chunks if chunk.vector] for _, body in items]
-    in_a_row = [vector for own in vectors for vector in own]
-    sizes = set(map(len, in_a_row))
-    dim = dim or max(sizes, default=0) // 4
-    if not sizes <= {4 * dim} or dim > lib.MAX_DIM:
-        raise ValueError(f"every vector of a slice must have the same size, of at most {lib.MAX_DIM} dimensions")
-    code = Code.of(dim)
-    encoded = bytearray((code_bytes := 4 * code.lines) * len(in_a_row))
-    lib.encode_rows(b"".join(in_a_row), len(in_a_row), dim, code.bits, SIGNS, u32(encoded))
-    frames, codes, end, by_meta = [], bytes(encoded), 0, dict.fromkeys([b"{}", b""], (b"", b""))
+    dim, code_bytes, codes = _encoded([vector for own in vectors for vector in own], dim)
+    frames, end, by_meta = [], 0, dict.fromkeys([b"{}", b""], (b"", b""))
     for (head, body), own in zip(items, vectors, strict=True):
         kept = b""
         if head.kind is Kind.RECORD:
@@ -66,6 +77,7 @@ def frames_of(
             end + len(own) * code_bytes,
             chunk_words([chunk.text for chunk in body.chunks], parsed, language),
         )
-        parts = codes[start:end], words, tags, kept, by_meta[meta][1], body.chunks[0].model, parser_of(language)
+        model_at = model if isinstance(model := body.chunks[0].model, int) else model.model_at
+        parts = codes[start:end], words, tags, kept, by_meta[meta][1], model_at, parser_of(language)
         frames.append(IndexFrame(head.key, head.seqno, head.version, dim if own else 0, b"", *parts))
     return frames

@@ -153,7 +153,7 @@ class DiskRows:
 
     def _scored(self, found: Pointer, reads: Reads, query: Query, most: int, last: int) -> list[Row]:
         """Of the rows that were read, those that may be among the `most` best and beat the `last` rank."""
-        size = len(query.vector or b"")
+        size, reads.model = len(query.vector or b""), query.model
         vectors: list[Any] = self._chunks.vectors_in(reads)
         count, lacking = len(vectors), _NONE
         if None in vectors or set(map(len, vectors)) != {size}:

@@ -139,6 +139,8 @@ def _cut(chunks: list[Chunk], used: int) -> list[tuple[int, int]]:
     cuts, first = [], 0
     for index, chunk in enumerate(chunks):
         size = len(chunk.text) + len(chunk.vector or b"")
+        if not isinstance(chunk.model, int):
+            size += len(chunk.model.vector)
         if used + size > BLOCK_BYTES or index - first == _BLOCK_CHUNKS:
             cuts.append((first, index))
             first, used = index, 0

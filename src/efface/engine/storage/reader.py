@@ -77,6 +77,7 @@ class Reads(Struct, gc=False):
     blocks: list[bytes] = []  # as far as they have been read, still sealed. Empty for one that cannot be
     is_direct: bool | None = None  # whether they go past the page cache, once that is decided
     decoded: Sequence[Block] = ()  # by `vectors_in`
+    model: int = 0  # whose vectors that gives, as in `Chunk.vector_of`
 
     @classmethod
     def of_slice(cls, folder: str, locators: list[int], is_direct: bool | None = None) -> "Reads":
@@ -130,8 +131,10 @@ class ChunkReader:
         self.fetch([reads := Reads.of_slice(folder, locators)], may_wait=True)
         return self.chunks_in(reads)
 
-    def vectors(self, folder: str, locators: list[int]) -> list[bytes | None]:
-        return [chunk.vector if chunk else None for chunk in self.read_all(folder, locators)]
+    def vectors(self, folder: str, locators: list[int], model: int = 0) -> list[bytes | None]:
+        self.fetch([reads := Reads.of_slice(folder, locators)], may_wait=True)
+        reads.model = model
+        return [vector or None for vector in self.vectors_in(reads)]
 
     def fetch(self, asked: Iterable[Reads], may_wait: bool) -> None:
         """Gives each the rest of its blocks, or only those that are in memory. Any thread may call it."""
@@ -156,9 +159,11 @@ class ChunkReader:
 
     def vectors_in(self, reads: Reads) -> list[bytes | None]:
         """The same for their vectors alone. Empty for a chunk that has none."""
-        reads.decoded = self._decoded(reads)
+        reads.decoded, model = self._decoded(reads), reads.model
         return [
-            block.chunks[place].vector or b"" if (place := locator & _PLACE_MASK) < len(block.chunks) else None
+            (block.chunks[place].vector_of(model) if model else block.chunks[place].vector) or b""
+            if (place := locator & _PLACE_MASK) < len(block.chunks)
+            else None
             for block, locator in zip(reads.decoded, reads.locators, strict=True)
         ]
 

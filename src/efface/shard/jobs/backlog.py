@@ -1,50 +1,59 @@
 """The operator's calls about jobs, at a shard's primary: what is set aside, and queueing work again."""
 
 import heapq
+from collections.abc import Iterable, Sequence
+from itertools import chain
 
-from efface.base.items import EMBED, Item, Kind, record_detail
+from efface.base.items import EMBED, Item, Kind
 from efface.base.job_states import State, job_of
 from efface.base.tasks import attempt, paced
 from efface.engine.slice import Slice
 from efface.shard.jobs import calls, changes, refresh, states, tallies
+from efface.shard.jobs.leases import Jobs
 from efface.shard.replication.primary import Primary
-from efface.shard.writes.updates import body_of
 
 
 def slices_of(primary: Primary, tenant: bytes) -> list[Slice]:
     return list(filter(None, [primary.replica.find(tenant)])) if tenant else primary.replica.slices()
 
 
-def _set_aside_in(slice_: Slice) -> list[bytes]:
-    keys = slice_.catalog.set_aside.keys()
-    return sorted(keys - slice_.guests()) if keys else []
+def _set_aside_in(slice_: Slice, set_aside: Iterable[bytes]) -> list[bytes]:
+    return sorted(keys - slice_.guests()) if (keys := set(set_aside)) else []
 
 
-async def list_backlog(primary: Primary, call: calls.ListBacklog) -> calls.Backlog:
-    await primary.writable()
+async def list_backlog(both: Sequence[Jobs], call: calls.ListBacklog) -> calls.Backlog:
+    """Of the present models and the next ones. An item that both have set aside is listed once."""
+    await (primary := both[0].primary).writable()
     slices = slices_of(primary, call.tenant)
-    found = [(slice_.tenant, key) for slice_ in slices for key in _set_aside_in(slice_)]
-    backlog = calls.Backlog(sum(len(slice_.catalog.waiting) for slice_ in slices), len(found), [])
+    aside = ((one, chain.from_iterable(jobs.set_aside(one) for jobs in both)) for one in slices)
+    found = [(slice_.tenant, key) for slice_, keys in aside for key in _set_aside_in(slice_, keys)]
+    backlog = calls.Backlog(sum(len(jobs.waiting(slice_)) for slice_ in slices for jobs in both), len(found), [])
     async for some in paced(heapq.nsmallest(call.limit, (job for job in found if b"".join(job) > call.after)), 16):
         for tenant, key in some:
-            view = primary.view(tenant)
-            if recipe := view.catalog.set_aside.get(key):
+            view, slice_ = primary.view(tenant), primary.slice(tenant)
+            if jobs := next((each for each in both if key in each.set_aside(slice_)), None):
                 record = None if key in view.catalog.artifact_keys else view.get(key)
-                places = record_detail(body_of(record).detail).set_aside if record else None
+                recipe, places = jobs.set_aside(slice_)[key], jobs.places_aside(record) if record else None
                 backlog.set_aside.append(calls.SetAside(tenant, key, view.get_id(key), recipe, places))
     return backlog
 
 
-async def retry_jobs(primary: Primary, call: calls.RetryJobs) -> int:
-    await primary.writable()
+async def retry_jobs(next_jobs: Jobs, call: calls.RetryJobs) -> int:
+    def retried_for_next(slice_: Slice, item: Item) -> Item | None:
+        return queued if (queued := next_jobs.taken_back(item)) != item else None
+
+    await (primary := next_jobs.primary).writable()
     wanted = None if call.keys is None else set(primary.replica.context.door.current_keys(call.tenant, call.keys))
     for slice_ in slices_of(primary, call.tenant):
         catalog = slice_.catalog
+        aside = _set_aside_in(slice_, catalog.set_aside)
         embedding = (key for key, job in catalog.waiting.by_key.items() if job == EMBED and key in catalog.recipes)
-        keys = [key for key in (*_set_aside_in(slice_), *embedding) if wanted is None or key in wanted]
+        keys = [key for key in (*aside, *embedding) if wanted is None or key in wanted]
         await changes.change_all(primary, slice_.tenant, keys, _retried, states.with_children, call.request)
         if keys and slice_.catalog.unreported:  # so that the operator sees the rebuilds wait, too
             await attempt(refresh.report(primary, slice_.tenant))
+        keys = [key for key in _set_aside_in(slice_, next_jobs.set_aside(slice_)) if wanted is None or key in wanted]
+        await changes.change_all(primary, slice_.tenant, keys, retried_for_next, request=call.request)
     count = sum(tallies.total(slice_, call.request) for slice_ in slices_of(primary, call.tenant))
     await primary.committed()  # what an earlier try has queued, too
     return count
@@ -64,6 +73,7 @@ async def follow_new_model(primary: Primary, call: calls.FollowNewModel) -> tupl
     if (slice_ := primary.replica.find(call.tenant)) is None:
         return 0, 0
     catalog = slice_.catalog
-    unbuilt = [key for key in _set_aside_in(slice_) if not catalog.readable(key)]
-    await changes.change_all(primary, call.tenant, unbuilt, _retried)
+    if not primary.state.tenants[call.tenant].next_model:
+        unbuilt = [key for key in _set_aside_in(slice_, catalog.set_aside) if not catalog.readable(key)]
+        await changes.change_all(primary, call.tenant, unbuilt, _retried)
     return catalog.records - sum(catalog.readable(key) is not None for key in slice_.guests()), catalog.artifacts

@@ -1,6 +1,7 @@
 """Calls about jobs, and the token that binds a result to its lease."""
 
 from collections.abc import Iterable
+from typing import Annotated, ClassVar
 
 import msgspec
 from msgspec import Struct
@@ -9,6 +10,7 @@ from efface.api.schemas import JobStatus, LeaseStatus, RecipeBacklog
 from efface.base.items import Chunk
 from efface.base.net.rpc import Call
 from efface.base.sealing import Sealer
+from efface.base.versions import since
 from efface.engine.opened import Input as Input
 from efface.shard.calls import Described, ToPrimary
 
@@ -24,6 +26,7 @@ class Ticket(Struct, array_like=True, frozen=True):
     outputs: int
     key: bytes = b""  # of the item that waits; empty for a probe
     model_at: int = 0  # the tenant's, when the job was leased
+    next_version: Annotated[int, since(7)] = 0  # the tenant's, if the job is for its next model
 
     def seal(self, sealer: Sealer) -> str:
         return sealer.seal("job", msgspec.msgpack.encode(self)).hex()
@@ -58,6 +61,8 @@ class LeaseJobs(Call[list[Leased]]):
 
 
 class CompleteJobs(ToPrimary[list[JobStatus]]):
+    """Either all its tickets have a `next_version`, or none has."""
+
     results: list[tuple[Ticket, list[Chunk]]]
 
 
@@ -138,6 +143,12 @@ class RetryJobs(ToPrimary[int]):
 
 class FollowNewModel(ToPrimary[tuple[int, int]]):
     """After `ChangeModel`. The reply is the number of the shard's records, and of its artifacts."""
+
+
+class CountNextVectors(ToPrimary[tuple[int, int]]):
+    """The reply is how many of the shard's items have the next model's vectors, and how many are to have them."""
+
+    since: ClassVar[int] = 7
 
 
 class Form(Struct, array_like=True, frozen=True):

@@ -16,7 +16,7 @@ LABELS = 32  # the most recipes that a process reports as metrics, since users c
 def of_slices(jobs: Jobs, slices: Iterable[Slice]) -> Iterator[RecipeBacklog]:
     now = now_s()
     for slice_ in slices:
-        if waiting := slice_.catalog.waiting:
+        if waiting := jobs.waiting(slice_):
             counts = Counter(waiting.by_key.values()) + Counter({EMBED: waiting.records})
             since_s = dict(sorted(jobs.queue.oldest(slice_.tenant), key=lambda each: -each[1]))
             for recipe, count in counts.items():

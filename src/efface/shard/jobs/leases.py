@@ -3,13 +3,14 @@
 Every change of an item comes here in the step that makes it, so a lease is fenced as soon as it no longer stands.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 from efface.api.schemas import JobStatus, LeaseStatus
-from efface.base.items import EMBED, Kind
+from efface.base.items import EMBED, Item, Kind, record_detail
 from efface.base.tasks import now_s, paced
 from efface.cluster.control import commands as c
 from efface.engine.slice import Slice
+from efface.engine.waiting import Waiting
 from efface.shard.jobs import states
 from efface.shard.jobs.blocked import Blocked
 from efface.shard.jobs.calls import Ticket
@@ -18,42 +19,87 @@ from efface.shard.jobs.lease import (
     RETRY_S,
     Lease,
     hash_of_declared,
-    texts_to_embed,
 )
 from efface.shard.jobs.outcomes import Outcomes
 from efface.shard.jobs.queue import JobId, JobQueue
 from efface.shard.jobs.setbacks import Setbacks
 from efface.shard.jobs.workers import Workers
 from efface.shard.replication.primary import Primary
-from efface.shard.writes.updates import rewritten_in
+from efface.shard.writes.updates import body_of, rewritten_in
 
 RETRIES_KEPT = 4096  # for each tenant: records whose leases came to nothing, and that keep their places and strikes
 JOBS_A_STEP = 256
+_MODEL_CHANGES = c.ChangeModel, c.FinishNextModel
 
 
 class Jobs:
+    """Of the tenants' present models. next_model.py has those of their next ones, which differ in the first methods."""
+
+    matches_by_text = False  # or only when it is overdue: a result counts for whichever chunks have its text
+
     def __init__(self, primary: Primary, purging: Callable[[], bool], silent: set[int]) -> None:
         self.primary, self.queue, self.failures = primary, JobQueue(purging), Failures()
         self.blocked = Blocked(primary, self.hasten, silent)
         self.setbacks = Setbacks()
         self._leases: dict[int, Lease] = {}
-        self._outcomes, self.workers = Outcomes(), Workers(primary)
+        self._outcomes, self.workers = Outcomes(), Workers(primary, self.model_of)
         self.holders: dict[JobId, Lease] = {}
         self._count = 0
         self.parsing_us = 0  # of the results since the last wait for a commit
         self.unawaited_results = 0  # of the built-in workers, since they last waited for a commit
-        primary.on_job, primary.end_builds = self._changed, self.start_over
-        for slice_ in primary.replica.slices():
+        self._follow_items()
+        for slice_ in self.slices():
+            if (waiting := self.waiting(slice_)).records:
+                self.queue.add_records(slice_.tenant, slice_.catalog, waiting=waiting)
+
+    def _follow_items(self) -> None:
+        self.primary.on_job, self.primary.end_builds = self._changed, self.start_over
+        for slice_ in self.primary.replica.slices():
             slice_.on_job = self._changed
-            if slice_.catalog.waiting.records:
-                self.queue.add_records(slice_.tenant, slice_.catalog)
+
+    def slices(self) -> list[Slice]:
+        """Those that may have such jobs."""
+        return self.primary.replica.slices()
+
+    def model_of(self, tenant: bytes) -> str | None:
+        """The name that a worker must give."""
+        return self.primary.state.tenants[tenant].model
+
+    def dim_of(self, tenant: bytes) -> int:
+        return self.primary.state.tenants[tenant].dim
+
+    def waiting(self, slice_: Slice) -> Waiting:
+        return slice_.catalog.waiting
+
+    def set_aside(self, slice_: Slice) -> Mapping[bytes, str]:
+        return slice_.catalog.set_aside
+
+    def places_to_embed(self, item: Item) -> list[int]:
+        return states.places_to_embed(item)
+
+    def places_aside(self, item: Item) -> tuple[int, ...]:
+        return record_detail(body_of(item).detail).set_aside if item.head.kind is Kind.RECORD else (0,)
+
+    def embedded(self, slice_: Slice, item: Item, vectors: Mapping[int, bytes | None]) -> Item:
+        return states.embedded(item, vectors)
+
+    def struck_out(self, slice_: Slice, item: Item, place: int) -> Item:
+        return states.set_aside(item, place)
+
+    def taken_back(self, item: Item, place: int | None = None) -> Item:
+        return states.taken_back(item, place)
+
+    def texts_to_embed(self, item: Item) -> dict[int, int]:
+        """Their hashes, by their places."""
+        chunks = body_of(item).chunks
+        return {at: hash(chunks[at].text) for at in self.places_to_embed(item)}
 
     async def take_up_artifacts(self) -> None:
         """At the start of a term, in steps: writes do not wait for it."""
-        waiting = ((one, key) for one in self.primary.replica.slices() for key in list(one.catalog.waiting.by_key))
+        waiting = ((one, key) for one in self.slices() for key in list(self.waiting(one).by_key))
         async for some in paced(waiting, JOBS_A_STEP):
             for slice_, key in some:
-                if not slice_.closed and key in slice_.catalog.waiting and (slice_.tenant, key) not in self.queue:
+                if not slice_.closed and key in self.waiting(slice_) and (slice_.tenant, key) not in self.queue:
                     self._changed(slice_, key)
 
     def on_command(self, _: c.Entry, command: c.Command) -> None:
@@ -63,10 +109,8 @@ class Jobs:
                 self.queue.remove_tenant(command.tenant)
                 self.failures.forget_tenant(command.tenant)
                 self.setbacks.forget_tenant(command.tenant)
-        elif isinstance(command, c.ChangeModel) and self.primary.state.has_new_model(command.tenant):
-            self.start_over(command.tenant, [key for tenant, key in self.holders if tenant == command.tenant])
-            self.failures.forget_tenant(command.tenant)
-            self.setbacks.forget_tenant(command.tenant)
+        elif isinstance(command, _MODEL_CHANGES) and self.primary.state.has_new_model(command.tenant):
+            self.start_all_over(command.tenant)
         elif isinstance(command, c.RemoveToken):
             for lease in [lease for lease in self.holders.values() if self.is_revoked(lease)]:
                 self.end(lease, "expired")
@@ -120,16 +164,23 @@ class Jobs:
             self.failures.forget((tenant, key))
             self.setbacks.forget((tenant, key))
 
+    def start_all_over(self, tenant: bytes) -> None:
+        self.start_over(tenant, [key for its, key in self.holders if its == tenant])
+        self.failures.forget_tenant(tenant)
+        self.setbacks.forget_tenant(tenant)
+
     def stands(self, slice_: Slice, lease: Lease) -> bool:
         """Whether the item still waits for this very work. A repeat, or a change of anything but text, leaves it so."""
         key = lease.job[1]
-        if slice_.catalog.waiting.get(key) != lease.recipe:
+        if self.waiting(slice_).get(key) != lease.recipe:
             return False
         if (head := slice_.catalog.heads[key]).seqno != lease.seqno:
             item = slice_.stored(key)
             if lease.texts:
-                if set(lease.texts).isdisjoint(texts_to_embed(item).values()):
+                if set(lease.texts).isdisjoint(self.texts_to_embed(item).values()):
                     return False
+            elif self.matches_by_text:  # it has not read them yet
+                pass
             elif head.kind is Kind.RECORD:
                 is_due = not lease.places or not set(lease.places).isdisjoint(states.places_to_embed(item))
                 if not is_due or rewritten_in(item) > lease.version:
@@ -189,9 +240,9 @@ class Jobs:
     def _send_back(self, job: JobId) -> None:
         """A record becomes a bit again, or an outage of the model would bring the whole backlog into memory."""
         slice_ = self.primary.replica.find(job[0])
-        if slice_ and job not in self.holders and job[1] not in slice_.catalog.waiting.by_key:
+        if slice_ and job not in self.holders and job[1] not in self.waiting(slice_).by_key:
             self.remove(job)
-            if job[1] in slice_.catalog.waiting:
+            if job[1] in self.waiting(slice_):
                 self._changed(slice_, job[1])
 
     def finish(self, number: int) -> None:
@@ -244,5 +295,5 @@ class Jobs:
             self.finish(ticket.lease)
             return "released"
         self._prolong(lease, lease_s)
-        self.workers.note_ask(ticket.tenant, [lease.recipe], self.primary.state.tenants[ticket.tenant].model)
+        self.workers.note_ask(ticket.tenant, [lease.recipe], self.model_of(ticket.tenant))
         return "extended"

@@ -22,7 +22,6 @@ from efface.shard.jobs.lease import (
     Lease,
     is_moving,
     judge_parents,
-    texts_to_embed,
 )
 from efface.shard.jobs.leases import Jobs
 from efface.shard.spread.remote_parents import RemoteParents
@@ -146,7 +145,7 @@ class Results:
         for lease, items in stored:
             jobs.parsing_us += sum(map(parsing_us, items))
             lease.version, lease.draft, lease.places = items[-1].head.version, None, []
-            if (recipe := slice_.catalog.waiting.get(lease.job[1])) is None:
+            if (recipe := jobs.waiting(slice_).get(lease.job[1])) is None:
                 jobs.remove(lease.job)
             elif recipe != lease.recipe:
                 jobs.failures.forget(lease.job)
@@ -162,8 +161,8 @@ class Results:
         key, catalog = lease.job[1], slice_.catalog
         if lease.texts:
             item, by_text = slice_.stored(key), dict(zip(lease.texts, outputs, strict=True))
-            due = texts_to_embed(item).items()
-            return [states.embedded(item, {at: by_text[text].vector for at, text in due if text in by_text})]
+            due = {at: by_text[text].vector for at, text in self._jobs.texts_to_embed(item).items() if text in by_text}
+            return [self._jobs.embedded(slice_, item, due)]
         if lease.draft is None:
             vectors = {at: output.vector for at, output in zip(lease.places, outputs, strict=True)}
             for child in catalog.children.get(key, ()):

@@ -6,13 +6,12 @@ Verdicts are only in a primary's memory, so it also doubts all that it finds set
 
 from functools import partial
 
-from efface.base.items import Item, Kind, record_detail
+from efface.base.items import Item
 from efface.base.tasks import now_s, paced
 from efface.engine.slice import Slice
 from efface.shard.jobs import changes, states
 from efface.shard.jobs.lease import is_moving
 from efface.shard.jobs.leases import JOBS_A_STEP, Jobs
-from efface.shard.writes.updates import body_of
 
 READS_A_STEP = 16
 
@@ -23,8 +22,8 @@ async def offer_due(jobs: Jobs) -> None:
     async for some in paced(list(jobs.failures.verdicts), JOBS_A_STEP):
         for job in some:
             (tenant, key), slice_ = job, jobs.primary.replica.find(job[0])
-            recipe = slice_.catalog.set_aside.get(key) if slice_ else None
-            if not (slice_ and (recipe or key in slice_.catalog.waiting)):
+            recipe = jobs.set_aside(slice_).get(key) if slice_ else None
+            if not (slice_ and (recipe or key in jobs.waiting(slice_))):
                 jobs.failures.forget_verdicts(job)
             elif recipe and _due(jobs, tenant, key) and jobs.workers.is_served(tenant, recipe):
                 keys = [] if is_moving(slice_, key) else [key]
@@ -33,17 +32,13 @@ async def offer_due(jobs: Jobs) -> None:
 
 async def _review(jobs: Jobs) -> None:
     failures = jobs.failures
-    found = ((slice_, key) for slice_ in jobs.primary.replica.slices() for key in list(slice_.catalog.set_aside))
+    found = ((slice_, key) for slice_ in jobs.slices() for key in list(jobs.set_aside(slice_)))
     async for some in paced(found, JOBS_A_STEP):
         new = [(slice_, key) for slice_, key in some if (slice_.tenant, key) not in failures.reviewed]
         async for few in paced(new, READS_A_STEP):
             for slice_, key in few:
-                if not slice_.closed and key in slice_.catalog.set_aside:
-                    failures.review((slice_.tenant, key), _places_aside(slice_.stored(key)))
-
-
-def _places_aside(item: Item) -> tuple[int, ...]:
-    return record_detail(body_of(item).detail).set_aside if item.head.kind is Kind.RECORD else (0,)
+                if not slice_.closed and key in jobs.set_aside(slice_):
+                    failures.review((slice_.tenant, key), jobs.places_aside(slice_.stored(key)))
 
 
 def _due(jobs: Jobs, tenant: bytes, key: bytes) -> list[int]:
@@ -54,10 +49,10 @@ def _due(jobs: Jobs, tenant: bytes, key: bytes) -> list[int]:
 def _reopened(jobs: Jobs, slice_: Slice, item: Item) -> Item | None:
     """With one input at a time queued again."""
     job = slice_.tenant, item.head.key
-    if job[1] not in slice_.catalog.set_aside or not (due := _due(jobs, *job)):
+    if job[1] not in jobs.set_aside(slice_) or not (due := _due(jobs, *job)):
         return None
-    if due[0] not in _places_aside(item):  # An edit may have moved the chunk, so the record is reviewed again.
+    if due[0] not in jobs.places_aside(item):  # An edit may have moved the chunk, so the record is reviewed again.
         jobs.failures.forget_verdicts(job)
         return None
     jobs.failures.reopen(job, jobs.failures.verdicts[job].pop(due[0]))
-    return states.taken_back(item, due[0])
+    return jobs.taken_back(item, due[0])

@@ -7,9 +7,10 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from efface.base.items import EMBED, Item, Kind, artifact_detail, record_detail
+from efface.base.items import EMBED, Chunk, Item, Kind, artifact_detail, record_detail
 from efface.base.job_states import Event, Job, State, job_of, with_job
 from efface.engine.catalog import Catalog
+from efface.engine.next_vectors import with_vectors
 from efface.engine.slice import Slice
 from efface.shard.writes.updates import body_of, revised, unembedded, with_detail
 
@@ -97,7 +98,16 @@ def posted_again(slice_: Slice, artifact: Item, post: Item) -> Item:
     was, now = (artifact_detail(body_of(one).detail) for one in (artifact, post))
     is_behind = not post.head.chunks and was.read != now.read
     artifact = with_detail(artifact, superseded_at=0) if was.superseded_at else artifact  # this follows the lost post
+    artifact = _with_posted_vector(artifact, body_of(post).chunks[0]) if post.head.chunks else artifact
     return (to_refresh(slice_, artifact) if is_behind else None) or taken_back(artifact)
+
+
+def _with_posted_vector(artifact: Item, posted: Chunk) -> Item:
+    """While its tenant has a next model, a repeat may bring the vector that it lacks."""
+    if second := posted.next:
+        return with_vectors(artifact, second.version, {0: second.vector})
+    [content] = body_of(artifact).chunks
+    return embedded(taken_back(artifact), {0: posted.vector}) if posted.vector and not content.vector else artifact
 
 
 def can_refresh(catalog: Catalog, artifact: bytes) -> bool:

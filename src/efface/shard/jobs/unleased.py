@@ -4,7 +4,7 @@ from collections import OrderedDict
 
 from efface.base.tasks import now_s
 from efface.engine.catalog import SUMMARISED, Catalog
-from efface.engine.waiting import PAGE
+from efface.engine.waiting import PAGE, Waiting
 
 BEHIND_S = 5.0
 DEEP = 256  # records; a new primary does not know how long they have waited
@@ -15,9 +15,9 @@ LOOKS = 1024
 class Unleased:
     """First in, first out while the workers keep up. Once they do not, that would make every write late."""
 
-    def __init__(self, catalog: Catalog) -> None:
-        self._catalog, self._waiting = catalog, catalog.waiting
-        pages, now = catalog.waiting.pages, now_s()
+    def __init__(self, catalog: Catalog, waiting: Waiting) -> None:
+        self._catalog, self._waiting = catalog, waiting
+        pages, now = waiting.pages, now_s()
         in_order = sorted(pages, key=lambda page: (page * PAGE < SUMMARISED, page))
         self._pages = OrderedDict((page, (pages[page], now)) for page in in_order)  # the bits, and since when
         # The oldest page is taken out of line. Later records of that page go to the back, with a time of their own.

@@ -1,5 +1,6 @@
 """Which workers a primary knows to exist, so that a build waits only for what one of them will make."""
 
+from collections.abc import Callable
 from typing import NoReturn
 
 from efface.base.items import EMBED
@@ -13,14 +14,15 @@ NOTES_AN_ENTRY = 1000
 
 
 class Workers:
-    def __init__(self, primary: Primary) -> None:
+    def __init__(self, primary: Primary, model_of: Callable[[bytes], str | None]) -> None:
+        self._model_of = model_of
         self._follower, self._tenants, self._began_s = primary.follower, primary.state.tenants, now_s()
-        self._asked_s: dict[tuple[bytes | None, str, str], float] = {}  # by the worker's tenant, recipe and model
+        self._asked_s: dict[tuple[bytes | None, str, str | None], float] = {}  # by its tenant, recipe and model
         self._unlogged: dict[bytes, int] = {}  # tenants with an embedder, and their `model_at`
         self._inherited = {slice_.tenant for slice_ in primary.replica.slices() if slice_.catalog.waiting.by_key}
         self._stirred = Signal()
 
-    def note_ask(self, tenant: bytes | None, recipes: list[str], model: str) -> None:
+    def note_ask(self, tenant: bytes | None, recipes: list[str], model: str | None) -> None:
         self._asked_s |= {(tenant, recipe, model): now_s() for recipe in recipes}
 
     def note_embedder(self, tenant: bytes) -> None:
@@ -34,7 +36,7 @@ class Workers:
 
     def is_served(self, tenant: bytes, recipe: str) -> bool:
         """Whether a worker that could do such a job has asked for one lately."""
-        model = self._tenants[tenant].model
+        model = self._model_of(tenant)
         return (None, recipe, model) in self._asked_s or (tenant, recipe, model) in self._asked_s
 
     def will_embed(self, tenant: bytes) -> bool:

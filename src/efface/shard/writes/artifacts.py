@@ -21,6 +21,7 @@ from efface.cluster.control.upgrade import erased_before_upgrade
 from efface.engine.cost import HEAVY_US, STEP_US, words_us
 from efface.engine.lineage.encoding import Numbers, decode, encode
 from efface.engine.lineage.sources import declared_records
+from efface.engine.next_vectors import only_adds_vectors
 from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.facts.items import replacement_by
@@ -212,10 +213,13 @@ def _publish(
     if draft.subjects and draft.key in slice_.catalog.heads:
         facts.append(artifact_subjects.naming_by(item.head, draft.subjects, item.head.seqno))
     if old := _repeated(slice_, item):
-        items = states.with_children(slice_, [states.posted_again(slice_, old, item)])
+        items = states.early_children(slice_, old) if draft.content and draft.content.vector else []
+        items += states.with_children(slice_, [states.posted_again(slice_, old, item)])
     else:
         if cited.is_behind(slice_, draft):
             item = with_job(item, Job(State.BUILD))
+        elif draft.content and draft.content.next and draft.content.text:  # it lacks the present model's vector
+            item = with_job(item, Job(State.EMBED))
         items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ())]
         items += tallies.raised(slice_, request, is_new_recipe := draft.key not in slice_.catalog.recipes)
         if draft.key in slice_.catalog.children or not is_new_recipe:
@@ -296,7 +300,14 @@ def _repeats(old: Item, new: Item) -> bool:
     ):
         return False
     # A vector that a job has added since makes no difference, nor does content if the post only asks for a build.
-    return not after.chunks or any(after.chunks[0] in (chunk, replace(chunk, vector=None)) for chunk in before.chunks)
+    return not after.chunks or any(_repeats_content(chunk, after.chunks[0]) for chunk in before.chunks)
+
+
+def _repeats_content(stored: Chunk, posted: Chunk) -> bool:
+    """Nor does a vector of one model, where the artifact has only that of its tenant's other."""
+    if stored.next or posted.next:
+        return only_adds_vectors(stored, posted)
+    return posted in (stored, replace(stored, vector=None))
 
 
 def derive(

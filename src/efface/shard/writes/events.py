@@ -24,6 +24,7 @@ from msgspec.structs import replace
 from efface.api import limits
 from efface.base.items import Chunk
 from efface.base.time_units import in_one_unit
+from efface.engine.next_vectors import next_vector, only_adds_vectors, with_kept_next
 
 Part = int | str  # one of the next three, or a key of `meta`
 LIFE, CHUNKS, PHRASES = range(3)
@@ -157,7 +158,7 @@ def replaces(before: Record, after: Record) -> bool:
     if before.rest == NEVER and before.stamps.keys() == before.values.keys() == {LIFE}:
         return False
     own, new = before.shown.get(CHUNKS, []), after.shown.get(CHUNKS, [])
-    filled = [now if (old.text, old.vector) == (now.text, None) else old for old, now in zip(own, new, strict=False)]
+    filled = [now if only_adds_vectors(old, now) else old for old, now in zip(own, new, strict=False)]
     return after.shown not in (before.shown, before.shown | {CHUNKS: filled + own[len(filled) :]})
 
 
@@ -178,6 +179,25 @@ def digest_of(values: dict[Part, Any], subjects: Iterable[bytes]) -> bytes:
 
 def with_kept_vectors(before: list[Chunk], after: list[Chunk]) -> tuple[list[Chunk], dict[int, int]]:
     """The new chunks; and for each that came with no vector and whose text was there before, where that was."""
+    for chunk in before + after if before else ():
+        if not isinstance(chunk.model, int):
+            return _with_both_kept(before, after)
+    return _with_kept(before, after)
+
+
+def _with_both_kept(before: list[Chunk], after: list[Chunk]) -> tuple[list[Chunk], dict[int, int]]:
+    """While a tenant has a next model, a write brings the vectors of one model, and keeps those of the other."""
+    (chunks, kept), by_text = _with_kept(before, after), {chunk.text: chunk for chunk in before}
+    both = []
+    for at, (chunk, given) in enumerate(zip(chunks, after, strict=True)):
+        old = before[at] if at < len(before) and before[at].text == given.text else by_text.get(given.text)
+        if (second := given.next) and second != chunk.next:
+            chunk = chunk.with_next(second.version, second.vector)
+        both.append(with_kept_next(old, chunk) if old else chunk)
+    return both, kept
+
+
+def _with_kept(before: list[Chunk], after: list[Chunk]) -> tuple[list[Chunk], dict[int, int]]:
     if not before or all(chunk.vector for chunk in after):
         return after, {}
     places = {chunk.text: at for at, chunk in enumerate(before)}
@@ -361,9 +381,14 @@ def _with_vectors(record: Record, event: Event, at: Stamp, replacing: bool) -> R
     given, own, set_at = event.values.get(CHUNKS), record.values.get(CHUNKS, []), record.stamp_of(CHUNKS)
     if not given or set_at <= at or set_at.revision > at.revision or _plain(CHUNKS, given) != _plain(CHUNKS, own):
         return record
-    pairs = zip(own, given, strict=True)
-    chunks = [new if new.vector and (replacing or not old.vector) else old for old, new in pairs]
+    chunks = [_with_vector(old, new, replacing) for old, new in zip(own, given, strict=True)]
     return replace(record, values=record.values | {CHUNKS: chunks})
+
+
+def _with_vector(old: Chunk, new: Chunk, replacing: bool) -> Chunk:
+    if (second := new.next) and (replacing or not next_vector(old)):
+        old = old.with_next(second.version, second.vector)
+    return with_kept_next(old, new) if new.vector and (replacing or not old.vector) else old
 
 
 def _plain(part: Part, value: Any) -> Any:

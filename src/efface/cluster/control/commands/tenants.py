@@ -1,5 +1,7 @@
 """Commands that create tenants, change their models and spread them over shards."""
 
+from typing import ClassVar
+
 from efface.base.spellings import SubjectMatch
 from efface.cluster.control.commands.base import Base
 from efface.cluster.control.model import Move
@@ -26,6 +28,43 @@ class ChangeModel(Base):
     model: str
     dim: int  # 0 leaves it as it is
     rebuild: bool  # artifacts with a recipe get their new vectors from a build
+
+
+class BeginNextModel(Base):
+    """Gives the tenant a next model, if it has none and its `model_at` is still `follows`."""
+
+    since: ClassVar[int] = 7
+    tenant: bytes
+    follows: int
+    model: str
+    dim: int
+
+
+class NextModelEmbedded(Base):
+    """As `Reembedded`, for the next model's vectors."""
+
+    since: ClassVar[int] = 7
+    tenant: bytes
+    shard: int
+    opened_at: int
+
+
+class FinishNextModel(Base):
+    """The next model of this version takes the place of the present one."""
+
+    since: ClassVar[int] = 7
+    tenant: bytes
+    version: int
+    embedded_at: int  # a position after which every shard was found to have all its vectors, or 0
+
+
+class CancelNextModel(Base):
+    since: ClassVar[int] = 7
+    tenant: bytes
+    version: int
+
+
+NextModelChange = BeginNextModel | FinishNextModel | CancelNextModel
 
 
 class ChangeLanguage(Base):
@@ -114,6 +153,8 @@ class AvoidShards(Base):
 TenantCommand = (
     PutTenant
     | ChangeModel
+    | NextModelChange
+    | NextModelEmbedded
     | ChangeLanguage
     | HasEmbedder
     | Reembedded
