@@ -8,6 +8,7 @@ from efface.base.errors import Unavailable
 from efface.base.items import SET_ASIDE, Item, Kind, artifact_detail
 from efface.cluster.control.placement import REPLICAS
 from efface.engine.lineage.sources import declared_records, parent_numbers
+from efface.engine.renewal import renewed
 from efface.shard.writes.parents import awaited_by
 from efface.snapshots.take.schedule import needs_repair
 from tests.simulation import inspection
@@ -136,6 +137,8 @@ def _disagreement(world: World) -> str | None:
     for digest, tenant in state.tenants.items():
         for shard in tenant.shards:
             held = {n: inspection.items_on(world.machines[n], shard, digest) for n in state.shards[shard].holders}
+            if tenant.next_model_at:  # a finish or a cancellation rewrites no item, and each replica compacts by itself
+                held = {n: {key: renewed(item, tenant) for key, item in items.items()} for n, items in held.items()}
             for key in sorted({key for items in held.values() for key in items}):
                 copies = {name: items.get(key) for name, items in held.items()}
                 first, *others = copies.values()
