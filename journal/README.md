@@ -121,6 +121,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [`meta` in the hit, one hit a record, and rows from disk](pages.md)
 - [The keyword index](keyword-index.md)
 - [Accents and stems](accents-and-stems.md)
+- [Weights, paths, alternatives and phrases](search-options.md)
 - [Whole messages, filters and hidden rows](keyword-columns.md)
 - [Filtered vectors, and larger runs](filtered-vectors.md)
 - [One index in shared memory, read with no lock](shared-memory.md)

@@ -206,3 +206,17 @@ def test_a_zone_with_no_single_offset_stops_an_expiry_that_it_could_change(effac
     with pytest.raises(Refused if "PST" in bound else AmbiguousFilter, match="no single offset"):
         client.expire(tenant, meta={"at": {"$lt": bound}})
     assert client.get_record(tenant, "r")
+
+
+def test_a_path_is_checked_as_a_key_is_and_alternatives_are_refused(efface, client):
+    tenant = tenant_with(client, [{"via": {"channel": channel}} for channel in ("web", "email", "Email")])
+    for cause, meta in {
+        "keeps only": {"via.channel": {"$ne": "email"}},
+        "has the key 'via.channel'": {"via.Channel": {"$ne": "email"}},
+        "each of them in turn": {"$or": [{"via.channel": "web"}]},
+    }.items():
+        with pytest.raises(AmbiguousFilter, match=cause):
+            client.expire(tenant, meta=meta)
+    assert '["web"]' in efface("expire", tenant, "--filter", '{"meta": {"via.channel": "web"}}', "--dry-run")
+    assert client.expire(tenant, meta={"via.channel": "web"}).deleted == 1
+    assert left(client, tenant) == ["r1", "r2"]

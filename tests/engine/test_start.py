@@ -243,7 +243,7 @@ async def test_damage_in_content_that_the_start_passed_over_closes_the_replica(r
 def test_whoever_changes_what_a_frame_holds_must_raise_the_number_of_its_rules():
     """Or starts would go on using the stored frames. Raise `framing._RULES`, and put the new pair here."""
     texts = ["Running Rückgabe C:\\new caf%C3%A9 &amp; 退货申请 x\u200by ½", "Ada.L@Example.org, +44 20 7946 0958"]
-    meta = b'{"n":3,"on":"2026-01-02","tags":["a",true],"to":"bob@example.org"}'
+    meta = b'{"n":3,"on":"2026-01-02","tags":["a",true],"to":"bob@example.org","via":{"by":"web"}}'
     detail = encode_detail(RecordDetail(["Ada L <ada@example.org>", "0044 20 7946 0958"], [], meta))
     rig, frames = Rig(), []
     for dim in 64, 384:
@@ -253,7 +253,7 @@ def test_whoever_changes_what_a_frame_holds_must_raise_the_number_of_its_rules()
         [frame] = rig.slice.index.frames_of([Item(wide(1).head, Body("cy@example.org", "chunk", chunks, detail))])
         frames.append(replace(frame, parser=0))
     rig.close()
-    assert (framing._RULES, hashlib.sha256(msgspec.msgpack.encode(frames)).hexdigest()[:16]) == (6, "604f8ead7549978d")
+    assert (framing._RULES, hashlib.sha256(msgspec.msgpack.encode(frames)).hexdigest()[:16]) == (7, "15a862b40b775be1")
 
 
 async def test_an_erasure_at_any_turn_of_a_start_hides_all_that_it_covers(rig, monkeypatch):

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from efface.engine.index.reader import Gathered, merge
+from efface.engine.index.terms import phrase_test
 from tests.index.harness import TENANT, artifact, clustered, digest, plain_bm25, query, record
 
 
@@ -154,7 +155,7 @@ async def test_the_kernel_and_the_merge_fuse_alike(node, rng):
 
 @pytest.mark.parametrize(
     ("value", "most_bytes"),
-    [(lambda number: {"n": number}, 400_000), (float, 450_000)],
+    [(bool, 400_000), (float, 450_000)],
     ids=["one tag a value", "numbers, which have tags for ranges too"],
 )
 async def test_a_filter_keeps_every_chunk_of_a_record_and_costs_once(node, value, most_bytes):
@@ -184,3 +185,18 @@ def test_tied_hits_whose_keys_share_32_bits_come_in_one_order(make_node, rng, as
         for reply, _ in whole.reader.search([(0, TENANT)], asked), merge(parts, asked):
             replies.add(tuple(hit["record"] for hit in json.loads(reply)))
     assert list(map(len, replies)) == [5]
+
+
+@pytest.mark.parametrize(
+    ("phrase", "holder", "other"),
+    [
+        ("card declined", "My CARD:\n declined!", "discard declined"),
+        ("card declined", "card&nbsp;declined", "card declinedly"),
+        ("hello refund", "Hello\\nRefund", "refund hello"),
+        ("STRASSE 5", "Straße 5", "Straße 55"),
+        ("東京", "私は東京都に住む", "京東"),
+        ("to be to", "not to be to be", "to to be"),
+    ],
+)
+def test_a_phrase_is_whole_words_in_a_row(phrase, holder, other):
+    assert (phrase_test(phrase)(holder), phrase_test(phrase)(other)) == (True, False)

@@ -1,6 +1,6 @@
 """The conditions of `filter.meta`. What is not one of these forms is refused, since a guess could widen a result."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 from efface.api import limits
@@ -8,6 +8,7 @@ from efface.base.iso_times import UNCLEAR_ZONE, with_unclear_zone
 
 LOWER, UPPER = ("$gt", "$gte"), ("$lt", "$lte")
 OPERATORS = ("$in", "$ne", "$nin", "$exists", *LOWER, *UPPER)
+OR = "$or"  # the key of a list of filters, of which an item must pass one
 AMBIGUOUS_ZONE = "ambiguous_zone"  # the code of a range's refusal for a stored time
 
 
@@ -16,12 +17,36 @@ def is_operation(condition: object) -> bool:
     return isinstance(condition, dict) and any(key in OPERATORS for key in condition)
 
 
+def conditions_in(meta: Mapping[str, Any]) -> Iterable[tuple[str, Any]]:
+    """Each with its key, those of the alternatives too."""
+    if OR not in meta:
+        return meta.items()
+    return [(name, asked) for each in (meta, *meta[OR]) for name, asked in each.items() if name != OR]
+
+
+def values_at(meta: Mapping[str, Any], path: str) -> list[Any] | None:
+    """What is stored under a key or a path such as `via.channel`, with a list as its elements. None if nothing is."""
+    found = list(_elements(meta[path])) if path in meta else None
+    for key, stored in meta.items() if "." in path else ():
+        for inner in _elements(stored) if path.startswith(key + ".") else ():
+            if isinstance(inner, dict) and (more := values_at(inner, path[len(key) + 1 :])) is not None:
+                found = found or []
+                found += more
+    return found
+
+
+def _elements(stored: Any) -> list[Any]:
+    return stored if isinstance(stored, list) else [stored]
+
+
 def check_conditions(meta: Mapping[str, Any]) -> None:
     """Raises ValueError, with the cause."""
     if not meta:
         raise ValueError("the filter's `meta` is empty; leave it out to match every record")
+    if OR in meta:
+        _check_alternatives(meta)
     ranges = 0
-    for name, condition in meta.items():
+    for name, condition in conditions_in(meta):
         _check_key(name)
         if not is_operation(condition):
             _check_value(name, condition)
@@ -36,6 +61,15 @@ def check_conditions(meta: Mapping[str, Any]) -> None:
             ranges += 1
     if ranges > limits.FILTER_RANGES:
         raise ValueError(f"a filter may have at most {limits.FILTER_RANGES} ranges")
+
+
+def _check_alternatives(meta: Mapping[str, Any]) -> None:
+    if not (isinstance(listed := meta[OR], list) and listed and all(type(each) is dict and each for each in listed)):
+        raise ValueError(f'`{OR}` takes a list of filters, none of them empty, as in [{{"a": 1}}, {{"b": 2}}]')
+    if any(OR in each for each in listed):
+        raise ValueError(f"`{OR}` cannot stand within another; list all the alternatives in one")
+    if len(meta) - 1 + sum(map(len, listed)) > limits.FILTER_FIELDS:
+        raise ValueError(f"a filter may have at most {limits.FILTER_FIELDS} conditions, with those in `{OR}`")
 
 
 def _check_key(key: str) -> None:

@@ -45,6 +45,7 @@ SEEN_BYTES = 128 * KIB
 HITS = 1000  # k and candidates
 QUERY_TEXT_BYTES = 8 * KIB
 LABELS = 100  # kinds in a search, recipes in a lease
+WEIGHT = 10  # of a rank in a hybrid search
 FILTER_FIELDS = 64
 FILTER_RANGES = 8
 BOUND_BYTES = 40  # of a range over text; a UUID or a time to the nanosecond fits

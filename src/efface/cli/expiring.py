@@ -7,6 +7,7 @@ import click
 import msgspec
 
 from efface.api import limits
+from efface.api.conditions import values_at
 from efface.api.schemas import Filter, Record, WriteResult
 from efface.cli.exits import Exit, Stop
 from efface.cli.exporting import PARTS, pages, parse_filter, running_count
@@ -86,7 +87,8 @@ def _find(client: Client, tenant: str, narrowing: Filter, parts: int, cascade: b
 
 def _sample(expiry: Expiry) -> str:
     def shown(meta: dict[str, object], name: str) -> str | None:
-        return msgspec.json.encode(meta[name]).decode()[:VALUE_SHOWN] if name in meta else None
+        stored = values_at(meta, name)
+        return None if stored is None else msgspec.json.encode(meta.get(name, stored)).decode()[:VALUE_SHOWN]
 
     rows = [[each.id, *(shown(each.meta, name) for name in expiry.conditions)] for each in expiry.sample]
     return table(["ID", *map(printable, expiry.conditions)], rows)

@@ -3,14 +3,14 @@
 import re
 import sys
 from collections.abc import Iterator
-from typing import Any, Literal
+from typing import Any
 
 import click
 import msgspec
 
 from efface.api import limits
 from efface.api.conditions import LOWER, UPPER, is_operation
-from efface.api.schemas import Hit
+from efface.api.schemas import Hit, WordMatch
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import ID, decode_json, json_option, tenant_argument, with_client
 from efface.cli.output import print_json, remark, table
@@ -58,7 +58,12 @@ def _as_typed(text: str) -> Any:
 @click.option("--paged", is_flag=True, help="Also give the cursor of the next page.")
 @click.option("--cursor", help="Go on after the page that gave this.")
 @click.option("--collapse", is_flag=True, help="Show only the best hit of each record.")
-@click.option("--match", type=click.Choice(["any", "all"]), default="any", show_default=True, help="Of the words.")
+@click.option(
+    "--match", type=click.Choice(["any", "all", "phrase"]), default="any", show_default=True, help="Of the words."
+)
+@click.option(
+    "--weights", type=(float, float), metavar="VECTOR TEXT", help="What each rank of a hybrid search counts for."
+)
 @click.option("--kind", "kinds", multiple=True, help="Only this kind: chunk, summary, ... Repeatable.")
 @click.option("--subject", type=ID, help="Only this person's records.")
 @click.option(
@@ -82,7 +87,8 @@ def search(
     paged: bool,
     cursor: str | None,
     collapse: bool,
-    match: Literal["any", "all"],
+    match: WordMatch,
+    weights: tuple[float, float] | None,
     kinds: tuple[str, ...],
     subject: str | None,
     meta: dict[str, Any],
@@ -104,6 +110,7 @@ def search(
         cursor=cursor,
         collapse=collapse,
         match=match,
+        weights={"vector": weights[0], "text": weights[1]} if weights else None,
         kinds=kinds or None,
         subject=subject,
         meta=meta or None,
@@ -129,6 +136,8 @@ def search(
         remark(f"For the next page, add --cursor={found.next}")
     if found.reembedding:
         raise Stop(Exit.UNAVAILABLE, "some hits may be missing until `reembed` has ended; see `efface jobs list`")
+    if found.too_common:
+        raise Stop(Exit.UNAVAILABLE, "some hits may be missing, since too many have all these words; add a filter")
     if found.partial:
         raise Stop(Exit.UNAVAILABLE, "some hits may be missing, because part of the cluster could not answer")
 

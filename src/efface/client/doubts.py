@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from efface.api.conditions import LOWER, is_operation
+from efface.api.conditions import LOWER, is_operation, values_at
 from efface.base.iso_times import read_time
 from efface.base.time_units import UNIX_UNITS, unit_of
 
@@ -39,10 +39,10 @@ def kept_values(condition: Any) -> list[Any]:
 
 def doubt_about(meta: Mapping[str, Any], name: str, condition: Any) -> str | None:
     """Of a record that matches: what it has that leaves this in doubt, and the cure."""
-    if name not in meta:
-        near = next((key for key in meta if _loosely(key) == _loosely(name)), None)
+    if (stored := values_at(meta, name)) is None:
+        near = next((key for key in (_paths(meta) if "." in name else meta) if _loosely(key) == _loosely(name)), None)
         return None if near is None else f"has the key {near!r}, and not {name!r}; spell the key as it is stored"
-    for value in _values(meta[name]) if is_operation(condition) else ():
+    for value in _values(stored) if is_operation(condition) else ():
         if doubt := next(_doubts(value, condition), None):
             return f"has {_shown(value)} in {name!r}, {doubt}"
     return None
@@ -123,6 +123,12 @@ def _loosely(value: Any) -> str:
     if isinstance(value, str) and (time := read_time(value)):
         return time.sortable(time.offset)
     return re.sub(r"[\s_]|(?<=\D)-", "", str(value).casefold())
+
+
+def _paths(meta: Mapping[str, Any]) -> Iterator[str]:
+    for key, stored in meta.items():
+        yield key
+        yield from (f"{key}.{path}" for inner in _values(stored) if isinstance(inner, dict) for path in _paths(inner))
 
 
 def _bounds(condition: Mapping[str, Any]) -> dict[str, Any]:

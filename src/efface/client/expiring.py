@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 import msgspec
 from msgspec import Struct
 
-from efface.api.conditions import AMBIGUOUS_ZONE
+from efface.api.conditions import AMBIGUOUS_ZONE, OR, values_at
 from efface.api.schemas import Record, StoredRecord, WriteResult
 from efface.base.errors import Refused
 from efface.client.doubts import doubt_about, kept_values, matches_absence, unlike_type
@@ -63,6 +63,8 @@ class Expiry:
         self.conditions: dict[str, Any] = msgspec.json.decode(encode({"meta": meta or {}}))["meta"]
         self.deletions: list[Record] = []
         self.sample: list[StoredRecord] = []
+        if OR in self.conditions:
+            raise AmbiguousFilter(f"`{OR}` could hide a mistake in one of its filters; expire by each of them in turn")
         if self.conditions and all(condition == {"$nin": []} for condition in self.conditions.values()):
             raise AmbiguousFilter(f"`$nin` on {min(self.conditions)!r} lists no value, and so keeps no record")
 
@@ -115,7 +117,7 @@ async def _some_values(client: "AsyncClient", tenant: str, name: str, among: lis
     while True:
         page = await client.scan_page(tenant, cursor, meta={name: {"$in": among} if among else {"$exists": True}})
         if page.records or (cursor := page.next) is None:
-            return [record.meta[name] for record in page.records]
+            return [values_at(record.meta, name) for record in page.records]
 
 
 def deletions(records: Iterable[StoredRecord], cascade: bool = True) -> list[Record]:

@@ -12,13 +12,10 @@ from efface.erasure.driver import discharge
 from efface.proof.custody import Clean, Debt, Leftovers, verdict
 from efface.server.cache import ResultCache
 from efface.server.long_searches import LongSearches
-from efface.server.scatter import Share
 
 
 class CacheCustodian:
-    def __init__(
-        self, follower: StateFollower, cache: ResultCache, index: LocalIndex, long: LongSearches[Share]
-    ) -> None:
+    def __init__(self, follower: StateFollower, cache: ResultCache, index: LocalIndex, long: LongSearches) -> None:
         self._follower, self._cache, self._index, self._long = follower, cache, index, long
         follower.env.net.handle(DischargeCache, self._discharge)
 

@@ -5,6 +5,7 @@ from functools import lru_cache
 from typing import Any, TypeVar
 
 from efface.api import schemas as s
+from efface.api.conditions import OR
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.parts import encoded_size
@@ -38,6 +39,13 @@ class Front:
         self.tenant_key = lru_cache(65536)(self.digests.tenant)
         self._announcer = Announcer(self.env, self.state)
         self.new_tenants = NewTenants(follower, self._announcer)
+
+    def filter_subject(self, key: bytes, narrowing: s.Filter) -> bytes:
+        """Its digest, or nothing. Refuses a filter that this cluster cannot take."""
+        if narrowing.meta and OR in narrowing.meta:
+            self.state.require_version(7, f"`{OR}`")
+        self.names.check_asked(key, narrowing.subject or None, "`filter.subject`")
+        return self.names.digest(key, "subject", narrowing.subject) if narrowing.subject else b""
 
     def living(self, key: bytes) -> Tenant | None:
         """The tenant, if it may have anything to read."""

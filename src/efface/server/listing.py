@@ -38,8 +38,7 @@ class Listing(Front):
         key = self.tenant_key(tenant)
         subject, conditions = b"", b""
         if narrowing := request.filter:
-            self.names.check_asked(key, narrowing.subject or None, "`filter.subject`")
-            subject = self.names.digest(key, "subject", narrowing.subject) if narrowing.subject else b""
+            subject = self.filter_subject(key, narrowing)
             conditions = msgspec.json.encode(narrowing.meta) if narrowing.meta else b""
         first_slot, last_end = (SLOTS * part // request.parts for part in (request.part, request.part + 1))
         # A scan for another person is another look-up, and needs a first page of its own.

@@ -23,7 +23,7 @@ class LocalShards:
     def __init__(self, front: Front, index: LocalIndex) -> None:
         self._index, self._gate, self._state, self._metrics = index, index.gate, front.state, front.env.metrics
         self._node = front.env.node
-        self.long = LongSearches[Share]()
+        self.long = LongSearches()
         self._searches: defaultdict[SliceId, int] = defaultdict(int)
         self._searched: list[bytes] = []  # the tenants of further ones, which were of all their shards
         front.env.net.handle(CountSearches, self._count_searches)

@@ -6,7 +6,7 @@ A search that its tenant's writer interrupts gives up its turn, so it holds up n
 import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable
-from typing import Generic, TypeVar
+from typing import Any, TypeVar
 
 from efface.base.errors import Overloaded
 from efface.base.tasks import Cancellation, now_s
@@ -15,12 +15,13 @@ from efface.engine.query import Interrupted
 T = TypeVar("T")
 
 WAITING_A_TENANT = 256
+LONG_PATIENCE_S = 5.0  # of a client's long search, for its turn
 _CROWDED = "too many long searches wait for this tenant's replicas"
 
 
-class LongSearches(Generic[T]):
+class LongSearches:
     def __init__(self) -> None:
-        self._waiting: dict[bytes, deque[tuple[float, Callable[[], Awaitable[T]], asyncio.Future[T]]]] = {}
+        self._waiting: dict[bytes, deque[tuple[float, Callable[[], Awaitable[Any]], asyncio.Future[Any]]]] = {}
         self._server: asyncio.Task[None] | None = None
         self._running: tuple[bytes, asyncio.Event] | None = None
 

@@ -28,12 +28,13 @@ A = TypeVar("A")
 _NAME_BYTES = 8  # of each hit in a cursor
 
 
-class _Reply(Struct, gc=False):
+class EncodedHits(Struct, gc=False):
     hits: list[Raw]
     partial: bool
     cached: bool
     reembedding: bool | msgspec.UnsetType = msgspec.UNSET
-    next: str | None = None
+    too_common: bool | msgspec.UnsetType = msgspec.UNSET
+    next: str | msgspec.UnsetType | None = msgspec.UNSET
 
 
 class _Hit(Struct, gc=False):
@@ -42,7 +43,7 @@ class _Hit(Struct, gc=False):
     artifact: str = ""
 
 
-_decode_reply, _decode_hit = msgspec.json.Decoder(_Reply).decode, msgspec.json.Decoder(_Hit).decode
+_decode_reply, _decode_hit = msgspec.json.Decoder(EncodedHits).decode, msgspec.json.Decoder(_Hit).decode
 
 
 class Page:
@@ -72,6 +73,7 @@ class Page:
         reply, served = _decode_reply(found), set(self._served)
         unserved = {name: hit for hit in reply.hits if (name := self._name_of(hit)) not in served}
         names = list(unserved)[: self.depth - len(self._served)]
+        reply.next = None
         may_have_more = len(unserved) > len(names) or len(reply.hits) >= self.depth
         if may_have_more and self.depth < limits.HITS:
             sealed = self._front.sealer.seal("cursor", b"".join([self._search, *self._served, *names]))

@@ -1,21 +1,25 @@
 """A search's filter, as the kernel takes it."""
 
 import struct
+from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
 
+from efface.api.conditions import OR
 from efface.engine.index.arena import Arena
 from efface.engine.index.batch import ANY_KIND, RECORD
 from efface.engine.index.hits import RECORD_LABEL
 from efface.engine.index.kernel import Array, ffi, lib
 from efface.engine.index.rows import Rows
 from efface.engine.index.runs import RUN_FORMAT, Scratch
-from efface.engine.index.tags import ARTIFACT_TAG, Condition, doubt_conditions, label_tag, meta_conditions
+from efface.engine.index.tags import ARTIFACT_TAG, Condition, doubts_of, label_tag, meta_conditions
 from efface.engine.query import Query
 
 ANY_BUDGET = 1 << 62
 
 _CONDITION = struct.Struct("2I52s52s")  # as in native/api.h
+_ALTERNATIVE = _CONDITION.pack(0, 1, b"", b"")
 _ONLY_RECORDS = [RECORD_LABEL]
 
 
@@ -25,13 +29,18 @@ def kinds_of(query: Query) -> int:
 
 
 def packed_filter(query: Query) -> bytes:
-    return pack_conditions(_besides_meta(query) + meta_conditions(query.meta or {}))
+    return _packed(_besides_meta(query), query.meta or {})
 
 
 def packed_doubts(query: Query) -> bytes:
     """The filter of the rows that a range cannot place for sure. It is empty unless a bound names a zone."""
-    doubts = doubt_conditions(query.meta) if query.meta else None
-    return pack_conditions(doubts + _besides_meta(query)) if doubts else b""
+    near, rest = doubts_of(query.meta) if query.meta else ((), {})
+    return _packed([Condition(near), *_besides_meta(query)], rest) if near else b""
+
+
+def _packed(first: list[Condition], meta: Mapping[str, Any]) -> bytes:
+    alternatives = (pack_conditions(meta_conditions(each)) for each in meta.get(OR, ()))
+    return _ALTERNATIVE.join([pack_conditions(first + meta_conditions(meta)), *alternatives])
 
 
 def _besides_meta(query: Query) -> list[Condition]:

@@ -19,7 +19,7 @@ from efface.engine.storage.index_frames import IndexFrame
 MoreTags = Callable[[Head, Body], list[bytes]]
 
 # Raise this with any change to an item's codes, words or tags. Stored frames of another number are made again.
-_RULES = 6
+_RULES = 7
 
 
 @cache

@@ -76,7 +76,7 @@ def page_of(
     matches, nearest, fused = matches[:deep], nearest[:deep], ffi.new("Best *")
     both = [*matches, *nearest]
     ids = {identity: number for number, (_, identity, _) in enumerate(both)}
-    lib.fuse([ids[identity] for _, identity, _ in both], len(matches), len(nearest), query.k, fused)
+    lib.fuse([ids[identity] for _, identity, _ in both], len(matches), len(nearest), query.k, query.weights, fused)
     winners = fused.found[min(query.offset, fused.count) : fused.count]
     return [((found.rank >> 32) / PRECISE, both[found.origin][2]) for found in winners]
 

@@ -8,12 +8,12 @@ One whose zone names no single offset also has a tag for its day, so that a rang
 import hashlib
 import re
 import struct
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any, NamedTuple
 
 import msgspec
 
-from efface.api.conditions import AMBIGUOUS_ZONE, LOWER, UPPER, is_operation
+from efface.api.conditions import AMBIGUOUS_ZONE, LOWER, OR, UPPER, conditions_in, is_operation, values_at
 from efface.api.limits import BOUND_BYTES
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused
@@ -48,11 +48,13 @@ def label_tag(label: str) -> bytes:
 
 
 def meta_terms(meta: Mapping[str, Any]) -> tuple[list[bytes], list[bytes]]:
-    """The tags and the values that an item carries. A list matches if an element does."""
+    """The tags and the values that an item carries, for each key and each path. A list matches if an element does."""
     tags, values = list[bytes](), list[bytes]()
-    for name, stored in meta.items():
-        tags.append(field := _field_tag(name))
+    for field, stored in (fields := [(_field_tag(name), stored) for name, stored in meta.items()]):
+        tags.append(field)
         for value in stored if isinstance(stored, list) else (stored,):
+            if isinstance(value, dict):
+                fields += [(_field_tag(name, field), inner) for name, inner in value.items()]
             tags.append(tag(b"equal", field + (path := _path(value))))
             if type(value) is str and _MONTH.match(value):
                 local, in_utc = _sortable(value)
@@ -65,9 +67,11 @@ def meta_terms(meta: Mapping[str, Any]) -> tuple[list[bytes], list[bytes]]:
 
 
 def meta_conditions(meta: Mapping[str, Any]) -> list[Condition]:
-    """What a filter asks for. An item must meet them all."""
+    """What a filter asks for. An item must meet them all. They leave its alternatives out."""
     conditions = []
     for name, asked in meta.items():
+        if name == OR:
+            continue
         field = _field_tag(name)
         operands = asked if is_operation(asked) else {"$in": [asked]}
         if "$in" in operands:
@@ -81,13 +85,13 @@ def meta_conditions(meta: Mapping[str, Any]) -> list[Condition]:
     return conditions
 
 
-def doubt_conditions(meta: Mapping[str, Any]) -> list[Condition]:
-    """What an item meets if only its unclear zone may decide whether it matches. Empty if no item can."""
+def doubts_of(meta: Mapping[str, Any]) -> tuple[tuple[bytes, ...], dict[str, Any]]:
+    """An item's unclear zone may decide whether it matches if it has one of these tags, and passes this filter."""
     if not (ranges := _zoned_ranges(meta)):
-        return []
+        return (), {}
     days = ((name, day) for name, bounds in ranges.items() for bound in bounds for day in _days_around(bound))
-    near = Condition(tuple({_unclear_tag(_field_tag(name), day) for name, day in days}))
-    return [near, *meta_conditions({name: asked for name, asked in meta.items() if name not in ranges})]
+    rest = {name: asked for name, asked in meta.items() if not _zoned_ranges({name: asked})}
+    return tuple({_unclear_tag(_field_tag(name), day) for name, day in days}), rest
 
 
 def zone_refusal(meta: Mapping[str, Any]) -> Refused:
@@ -99,50 +103,58 @@ def zone_refusal(meta: Mapping[str, Any]) -> Refused:
 def meta_test(asked: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]:
     """Tells whether an item's `meta` meets the conditions, as the index would. It hashes no list of values.
 
-    The test raises `Refused` for an item that meets the `doubt_conditions`.
+    The test raises `Refused` for an item that `doubts_of` describes.
     """
+    passes, (near, rest) = _plain_test(asked), doubts_of(asked)
+    if not near:
+        return passes
+    zoned, unclear, passes_rest = list(_zoned_ranges(asked)), set(near), _plain_test(rest)
+
+    def passes_for_sure(meta: Mapping[str, Any]) -> bool:
+        if not unclear.isdisjoint(_terms_at(meta, zoned)[0]) and passes_rest(meta):
+            raise zone_refusal(asked)
+        return passes(meta)
+
+    return passes_for_sure
+
+
+def _plain_test(asked: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]:
     lists, rest = list[tuple[str, set[object], bool]](), dict(asked)
+    alternatives = list(map(_plain_test, rest.pop(OR, ())))
     for name, operands in asked.items():
         if is_operation(operands):
             rest[name] = {operator: its for operator, its in operands.items() if operator not in ("$in", "$nin")}
             lists += [(name, _identities(operands[each]), each == "$nin") for each in operands.keys() - rest[name]]
             if not rest[name]:
                 del rest[name]
-    conditions, doubts = (
-        [(set(tags), set(without), low, high) for tags, without, low, high in some]
-        for some in (meta_conditions(rest), doubt_conditions(rest))
-    )
+    conditions = [(set(tags), set(without), low, high) for tags, without, low, high in meta_conditions(rest)]
 
     def passes(meta: Mapping[str, Any]) -> bool:
         for name, listed, is_negated in lists:
-            if listed.isdisjoint(_identities(meta.get(name, []))) != is_negated:
+            if listed.isdisjoint(_identities(values_at(meta, name) or [])) != is_negated:
                 return False
-        own, values = meta_terms({name: meta[name] for name in rest if name in meta})
-        if doubts and _meets(doubts, own, values):
-            raise zone_refusal(asked)
-        return _meets(conditions, own, values)
+        own, values = _terms_at(meta, rest)
+        return all(
+            not tags.isdisjoint(own) or (without and without.isdisjoint(own)) or any(low <= v < high for v in values)
+            for tags, without, low, high in conditions
+        ) and (not alternatives or any(each(meta) for each in alternatives))
 
     return passes
 
 
-def _meets(
-    conditions: list[tuple[set[bytes], set[bytes], bytes, bytes]], own: list[bytes], values: list[bytes]
-) -> bool:
-    return all(
-        not tags.isdisjoint(own) or (without and without.isdisjoint(own)) or any(low <= each < high for each in values)
-        for tags, without, low, high in conditions
-    )
+def _terms_at(meta: Mapping[str, Any], names: Iterable[str]) -> tuple[list[bytes], list[bytes]]:
+    return meta_terms({name: stored for name in names if (stored := values_at(meta, name)) is not None})
 
 
 def _zoned_ranges(meta: Mapping[str, Any]) -> dict[str, list[IsoTime]]:
     """By key, the times that bound each range which is compared in UTC."""
-    ranges = {}
-    for name, asked in meta.items():
+    ranges: dict[str, list[IsoTime]] = {}
+    for name, asked in conditions_in(meta):
         if type(asked) is dict:
             texts = (asked.get(side) for side in (*LOWER, *UPPER))
             times = [time for text in texts if type(text) is str and (time := read_time(text))]
             if any(time.offset is not None for time in times):
-                ranges[name] = times
+                ranges.setdefault(name, []).extend(times)
     return ranges
 
 
@@ -162,8 +174,11 @@ def _identities(values: object) -> set[object]:
     return {value if type(value) in (str, int, float) else _path(value) for value in elements}
 
 
-def _field_tag(name: str) -> bytes:
-    return tag(b"field", name.encode())
+def _field_tag(name: str, parent: bytes = b"") -> bytes:
+    """The same for a path and for a key that is spelled like it."""
+    for key in name.split("."):
+        parent = tag(b"inner" if parent else b"field", parent + key.encode())
+    return parent
 
 
 def _equal_tags(field: bytes, values: list[Any]) -> tuple[bytes, ...]:

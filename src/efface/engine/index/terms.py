@@ -83,13 +83,32 @@ def delimited(text: str) -> bytes:
     return b"\0".join([words, *(word for word in _split(other).translate(_FOLD).split(b"\0") if word not in known)])
 
 
-def _split(text: str) -> bytes:
-    if not text.isascii():
-        folded = caseless(text.translate(_SIGNS)).translate(_SEPARATORS)
-        text = _UNSPACED.sub(_singles_and_pairs, folded)
-    return text.encode()
+def phrase_test(phrase: str) -> Callable[[str], bool]:
+    """Tells whether a text has the phrase's whole words in a row, in either of its readings."""
+    sought = _in_a_row(rendered(phrase))
+
+    def holds_it(text: str) -> bool:
+        if not has_escapes(text):
+            return sought in _in_a_row(text)
+        return sought in _in_a_row(text := rendered(text)) or sought in _in_a_row(unescaped(text))
+
+    return holds_it
+
+
+def _in_a_row(text: str) -> bytes:
+    return b" %b " % b" ".join(_split(text, _singles).translate(_FOLD).replace(b"\0", b" ").split())
+
+
+def _singles(match: re.Match[str]) -> str:
+    return " ".join(["", *match[0], ""])
 
 
 def _singles_and_pairs(match: re.Match[str]) -> str:
     run = match[0]
     return " ".join(["", *run, *map(str.__add__, run, run[1:]), ""])
+
+
+def _split(text: str, spaced: Callable[[re.Match[str]], str] = _singles_and_pairs) -> bytes:
+    if not text.isascii():
+        text = _UNSPACED.sub(spaced, caseless(text.translate(_SIGNS)).translate(_SEPARATORS))
+    return text.encode()

@@ -90,8 +90,14 @@ size_t pass_filter(Reader *reader, const View *view, const Run *run) {
     const uint64_t *hidden = hidden_of(reader->arena, run), *continuing = continuing_of(reader->arena, run);
     const char *at = view->filter;
     FOR(b, blocks) passing[b] = ~0ull >> (64 - MIN(64, run->filled - 64 * b));
-    for (Condition asked; count && at < view->filter + view->filter_bytes; at += sizeof asked + 16 * asked.tags) {
+    uint64_t common[MAX_DOCS / 64], met[MAX_DOCS / 64], begun = 0; /* alternatives */
+    for (Condition asked; (count || begun) && at < view->filter + view->filter_bytes; at += sizeof asked + 16 * asked.tags) {
         memcpy(&asked, at, sizeof asked), memset(marks, 0, 8 * blocks);
+        if (asked.negated && !asked.tags) {
+            if (!begun++) FOR(b, blocks) common[b] = passing[b], met[b] = passing[b] = 0;
+            FOR(b, blocks) met[b] |= passing[b], passing[b] = common[b];
+            continue;
+        }
         if (*asked.high) mark_range(reader, run, &asked, marks);
         FOR(t, asked.tags) {
             if (reader->budget > 0) mark_term(reader, run, tag_hash(at + sizeof asked + 16 * t, reader->seed), marks);
@@ -99,6 +105,7 @@ size_t pass_filter(Reader *reader, const View *view, const Run *run) {
         }
         count = keep_marked(passing, marks, blocks);
     }
+    FOR(b, begun ? blocks : 0) count += (passing[b] |= met[b]) != 0;
     unsigned __int128 sum = 0;
     FOR(b, blocks *= count > 0) {
         uint64_t others = LOAD(continuing[b]);
