@@ -80,8 +80,10 @@ class Rig:
         self.erased: set[bytes] = set()
         self.tenant = Tenant(b"")
         state = ClusterState(tenants=defaultdict(lambda: self.tenant))
-        board = SimpleNamespace(unsettle=lambda _: None, serving=lambda _: 0)
-        env = SimpleNamespace(disk=RealDisk(root), metrics=defaultdict(float), board=board, digests=Digests(bytes(32)))
+        counters = SimpleNamespace(unsettle=lambda _: None, serving=lambda _: 0)
+        env = SimpleNamespace(
+            disk=RealDisk(root), metrics=defaultdict(float), counters=counters, digests=Digests(bytes(32))
+        )
         env.node = "n1"
         door = Door(state, cast(Any, SimpleNamespace(among=lambda digests, _: self.erased.intersection(digests))))
         heap = IndexHeap(create_arena(1, 1, 0), 0, asyncio.to_thread)

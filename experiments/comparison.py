@@ -14,7 +14,7 @@ import msgspec
 from efface.base.items import Head, Item, Kind
 from efface.engine.catalog import Catalog
 from efface.shard.replica import Replica
-from efface.shard.replication.follower import Follower
+from efface.shard.replication.peer_stream import PeerStream
 
 TENANT = bytes(16)
 FIRST = 1 << 32
@@ -37,7 +37,7 @@ def replica_of(catalog: Catalog) -> Replica:
 
 
 async def compare(ours: Catalog, theirs: Catalog) -> str:
-    link, member, sent = Follower.__new__(Follower), replica_of(theirs), []
+    link, member, sent = PeerStream.__new__(PeerStream), replica_of(theirs), []
 
     async def call(kind: type, *fields: object) -> object:
         reply = await getattr(member, kind.__name__.lower())(kind(0, 0, 0, 0, *fields))

@@ -235,3 +235,24 @@ and figures as they were when it was written. [The manual](../README.md#document
 ## Not landed
 
 - [Entries of a change that was taken out again](not-landed/README.md)
+
+## Old words
+
+Entries use the words of their day. Stored names, metrics and messages still have some of them.
+
+| Then | Now |
+| --- | --- |
+| fact; binder; sheet; carbon | recovery record; recovery manifest; recovery segment; write backup |
+| glance | claim check |
+| `Lookout` | `FailureDetector` of a shard, `LeaseMonitor` of the bundle, `NodeHealth` of the client |
+| `Vigil` | `EtcdMonitor`, and the client's `ReplyWatcher` |
+| `Primary.follower`; `Follower` | `Primary.control`; `PeerStream` |
+| vouched (of a write) | durable |
+| parcel; level; errand | raw batch; reconcile; delegated task |
+| board; stamp (of a disk) | shared counters; rollback counter |
+| cramped; vacant | out of space; placeholder |
+| sieve; `sieves.py` | tombstone filter; `digest_sets.py` |
+| debt; discharge | purge task; purge and verify |
+| overseer; notary; roll | controller; cosigner; allow list |
+| doorkeeper; greeter | key withdrawal; handshake queue |
+| regaining; reclaiming; refilling; regrouping | restoring subjects; replaying backups; reloading; merging partial replicas |

@@ -58,7 +58,7 @@
 | `efface chaos`, seeds 7105 and 7201: a rebuild failed when a node was revoked during it | The earlier fix, to fail at once with too few nodes, also hit a node that was about to rejoin | Only a rebuild that starts short of nodes fails at once; a running one waits two minutes | `test_a_rebuild_waits_for_a_node_that_is_revoked_meanwhile` |
 | `efface chaos`, seed 7105: a node's disk stayed full | The harness did not sync the removal of its filler, and a power loss brought it back | It syncs the folder | none |
 | The test suite, under load: a cluster said that it had settled while a new node held nothing | The balancer had looked while that node still counted as away | It reports a balance only when every staying node was present | `test_one_node_grows_to_six_and_shrinks_to_three_others` |
-| Reading the code, then a scenario | A write told the tenant's first shard of a new subject and then failed. Erasing that subject deleted the record's artifacts, and the record stayed. The simulation excused any artifact of a record that a failed write had named | The control log orders the addition against erasures ([lineage-placement.md](lineage-placement.md)). The simulation now demands the artifacts of every record that is still there | `tests/simulation/test_links.py` |
+| Reading the code, then a scenario | A write told the tenant's first shard of a new subject and then failed. Erasing that subject deleted the record's artifacts, and the record stayed. The simulation excused any artifact of a record that a failed write had named | The control log orders the addition against erasures ([lineage-placement.md](lineage-placement.md)). The simulation now demands the artifacts of every record that is still there | `tests/simulation/writes/test_links.py` |
 | Review, then a scenario | A rebuild emptied one of three replicas, so two lost disks took every write since the snapshot. The simulation spared a disk during rebuilds | Replicas are rebuilt in place ([snapshots.md](snapshots.md)), and the simulation spares none | `test_two_of_five_disks_may_be_lost_during_a_rebuild` |
 | Review | The archive asked for all of a slice's dead artifacts in one reply, which passes a frame at about three million | It asks for pages of keys | `test_dead_artifacts_are_listed_in_pages` |
 | `efface chaos`: the archivist logged `drafts/...: No such file` | That is how a folder shuts out a replaced writer, and it was reported as a fault of the store | A takeover is its own error, and is not reported | `test_a_later_writer_shuts_out_the_earlier` |
@@ -77,7 +77,7 @@
 | A zone destroyed: a living node was revoked | It owed a receipt, which it could not give while it caught up | Such a node has an hour at least | `test_a_node_that_is_catching_up_is_not_revoked_for_the_receipt_that_it_owes` |
 | `BufferError` while a debugger or profiler held frames | A numpy view of a growing array, kept in a frame, stopped it from being resized | The ancestry works on copies of the two arrays that grow | `test_it_grows_while_a_debugger_keeps_its_frames` |
 | 45 machines, then `benchmarks/crowd.py`: writers got 429 until they gave up | A shard took in 128 MiB of writes and refused the rest at once, in no order | Writes wait for their turn, and the client outlasts a crowd ([crowds.md](crowds.md)) | `test_a_crowd_of_writers_is_served_in_order_and_another_tenant_does_not_wait_for_it` |
-| Reading the code: a job's parents could exhaust a store's memory, or exceed a frame | Texts were cut only after all were gathered, and vectors were counted only at the post | Each shard cuts its own, and the lease counts vectors | `tests/simulation/test_inputs.py` |
+| Reading the code: a job's parents could exhaust a store's memory, or exceed a frame | Texts were cut only after all were gathered, and vectors were counted only at the post | Each shard cuts its own, and the lease counts vectors | `tests/simulation/jobs/test_inputs.py` |
 | Reading the client, then three real nodes: an acknowledged write was undone | A write that had timed out lay in a frozen node's socket, and was carried out at the thaw | The client resets the connection, and the node drops a write whose connection is lost | `test_a_write_that_timed_out_on_a_frozen_node_does_not_undo_a_later_one` |
 | Simulation: two writes were stored as one version | A primary that lagged linked a subject that was erased already. The write was refused, a second erasure struck the record, and the refusal became `stored` | A link that was planned before the tenant's latest erasure only watches its subjects, and is made again | `test_a_refused_write_takes_nothing_when_its_subject_is_erased_again` |
 | Simulation: an acknowledged artifact was lost with two disks | The replica with its last copy was still being filled, lacked its source, and buried it as an orphan at a start | Only a replica that is whole looks for orphans | `test_a_replica_that_restarts_before_it_has_an_artifacts_source_keeps_the_artifact` |
@@ -97,5 +97,5 @@
 | Simulation: a store process died at the nightly run | A nearly full disk refused the summary, and nothing caught that | The next night makes up for it | `test_a_night_on_a_nearly_full_disk_is_made_up_for_by_the_next` |
 | Simulation: a summary was said to have outdated text | The checker's: the text had come through a parent that was gone, and was current. A scenario then showed that such a summary never followed an edit | The checker compares with the record that the text came from, and a parent that is gone counts as changed | `test_an_edit_is_followed_through_a_parent_that_is_gone` |
 | Reading the code, then a scenario: a snapshot kept an artifact's earlier `meta`, which named an erased person | The row that is kept for a rebuild went only if the live artifact would not be rebuilt, and that one had other `meta` by then | The row went with those whom its `meta` named by address or id, which missed a plain name. Now `meta` has a row of its own, which goes with any erased source unless the living artifact has the same `meta` | `test_no_snapshot_keeps_earlier_meta_that_tells_of_her_only_by_name` |
-| A model tester: after a repair and a spread, replicas differed for good | A node that had found damage marked an empty remote record as purged once an erasure had reached its record elsewhere, and its peers did not | The door leaves such a record as it is | `tests/simulation/test_repair_after_a_spread.py` |
-| `efface bench` on starved cores: a write was not searchable within 60 s | Hedged reads of summaries filled every turn of the stores' loops, and the built-in worker left its leases when a commit timed out | [Such reads take turns, and the leases go back](starved-stores.md) | `tests/simulation/test_starved_stores.py` |
+| A model tester: after a repair and a spread, replicas differed for good | A node that had found damage marked an empty remote record as purged once an erasure had reached its record elsewhere, and its peers did not | The door leaves such a record as it is | `tests/simulation/spreading/test_repair_after_a_spread.py` |
+| `efface bench` on starved cores: a write was not searchable within 60 s | Hedged reads of summaries filled every turn of the stores' loops, and the built-in worker left its leases when a commit timed out | [Such reads take turns, and the leases go back](starved-stores.md) | `tests/simulation/availability/test_starved_stores.py` |

@@ -63,4 +63,4 @@ gives no name and leaves the old model running. The command's warning does not p
 it used to be complete and mixed. Each replica reads all of the tenant's items once, and builds wait for that. A tenant whose model has ever changed
 is `partial` for a moment after any loss. An emptied part of the index stays until the next start.
 
-**Tests.** `tests/simulation/test_model_changes.py`; `tests/simulation/models.py` in every random schedule; `no_search_mixes_models` in `efface chaos`.
+**Tests.** `tests/simulation/jobs/test_model_changes.py`; `tests/simulation/models.py` in every random schedule; `no_search_mixes_models` in `efface chaos`.

@@ -309,7 +309,7 @@ a revoked token that worked, a closed node that served, or a false `healthy`.
 - **A refused write cost a record at the next restore (119).** An update that added a person raced that person's erasure, and
   got `has_erased_subject`. Its subjects had been logged by then. After the restore the record, which was in the snapshot
   and which nobody had asked to erase, was erased. Fixed in 8458582, which retracts such subjects. It showed in one restore
-  of nine, so a passing run says little about the fix: `tests/simulation/test_refused_subjects.py` is its test.
+  of nine, so a passing run says little about the fix: `tests/simulation/restores/test_refused_subjects.py` is its test.
 - **A restore was down for as long as its log (113, 115).** Every new node appended the whole log to the new etcd, one entry at a
   time: 121 s for 3,970 entries on seven nodes, and 26 to 38 s on three and five. Once etcd began at the restore's entry, three
   nodes served after at most 10 s, and nine after at most 31 s.

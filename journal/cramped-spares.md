@@ -17,4 +17,4 @@ node or the missing replica joins, or if new writes bring it down to its reserve
 **Cost.** One more field in `Configure` and in a shard's state, and a probe of every other node each 2 s for each such shard. The older
 writes stay on two disks that are up, and erasures do not complete until the replica returns or a node has room, as before.
 
-**Tests.** `tests/simulation/test_cramped_spares.py`.
+**Tests.** `tests/simulation/replication/test_spares_out_of_space.py`.

@@ -27,7 +27,7 @@ A checkpoint comes once a minute, at a purge, and after 1 MB of facts or 8 MB of
 
 ## What it gains
 
-Requests to the bundle before the reply to a lone write, counted in `tests/simulation/test_entries.py` and in the code:
+Requests to the bundle before the reply to a lone write, counted in `tests/simulation/bundle/test_entries.py` and in the code:
 
 | | Before | Now |
 | --- | --- | --- |

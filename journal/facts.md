@@ -8,7 +8,7 @@ and [the fact that a write was made](bugs/bare_majority_with_old_disk.md) were k
 ## The design
 
 After a commit, and before its reply, the primary writes one object, a *sheet*, for all the writes that are waiting.
-`models/facts.py` has the rules for retention, purges and moves.
+`models/recovery_records.py` has the rules for retention, purges and moves.
 
 | Question | Choice | What was rejected |
 | --- | --- | --- |

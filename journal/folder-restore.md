@@ -82,13 +82,13 @@ The code that let a node take the bundle's log, replace an entry in etcd, and op
 
 ## Tests
 
-`tests/simulation/test_folder_merges.py` (with seeded random histories), `test_folder_erasures.py` and `test_folder_inputs.py`;
+`tests/simulation/restores/test_folder_merges.py` (with seeded random histories), `test_folder_erasures.py` and `test_folder_inputs.py`;
 `tests/snapshots/test_folders.py` and `tests/upgrade/test_folders.py` on real nodes; `loss_but_for_folders` in the random
 schedules, and `restore_folders` in `efface chaos`, both of which may lose no acknowledged write.
 
 ## Records that were deleted, and shards of different ages
 
-Three wrong answers were left. `tests/simulation/test_folders_of_two_ages.py` has each of them.
+Three wrong answers were left. `tests/simulation/restores/test_folders_of_two_ages.py` has each of them.
 
 | What happened | Cause | Cure |
 | --- | --- | --- |
@@ -128,4 +128,4 @@ later losses, and would have logged for ever after any restore.
 
 The cost is about 25 bytes of log on every node for each record that is forgotten after a loss, and twice that if it had a remote record. The restore replays the log once more.
 One case cannot be decided: a record that was forgotten before a loss which left no whole copy or snapshot of its shard. Nothing then tells it
-from a lost record, so it comes back. `tests/simulation/test_folders_after_losses.py` has the four fates.
+from a lost record, so it comes back. `tests/simulation/restores/test_folders_after_losses.py` has the four fates.

@@ -13,7 +13,7 @@ A job's state has two halves.
 The second half is right only while it follows the first. Three rules keep it so: a lease ends with its job, strikes belong
 to the inputs and not to the job, and [`reembed`](changing-models.md) ends leases itself.
 
-`tests/simulation/test_job_model.py` draws histories of edits, posts, erasures, `reembed`, held leases and failovers. Its
+`tests/simulation/jobs/test_job_model.py` draws histories of edits, posts, erasures, `reembed`, held leases and failovers. Its
 model has no states at all. It only says what must be true once the workers have run dry.
 
 ## One enum

@@ -17,7 +17,7 @@
 
 ## The rules
 
-`models/keys.py` checks them, and `tests/simulation/test_keys.py` runs its traces on the real code. A dealing is logged with
+`models/keys.py` checks them, and `tests/simulation/proof/test_keys.py` runs its traces on the real code. A dealing is logged with
 the hash of each share before any is sent, so a destruction knows of all who may have one. Older dealings go only when
 every node holds a newer one. Share files are named by their hash, so a torn one is just missing. Each keeper rereads its
 own and logs a loss, which replaced a poll of all keepers by all nodes; health is then a function of the log.

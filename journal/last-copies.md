@@ -49,4 +49,4 @@ revocation, and during a regrouping. A lost shard can now also be regrouped when
 **Cost.** The log does not know whether a revoked spare ever took a write. If none did, the shard is still shown as lost, and an
 operator must give it up, which keeps all that the holders have.
 
-**Tests.** `tests/simulation/test_last_copies.py`.
+**Tests.** `tests/simulation/replication/test_last_copies.py`.

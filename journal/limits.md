@@ -188,7 +188,7 @@ This section is by the developer, and no reviewer has checked it.
 ### A cut-off node that sees only an abandoned bundle takes a revoked token
 
 - **Tried** ([the patch](../experiments/tokens_need_both_places.patch)). The node took the bundle's word only if the snapshots' place had a note of its
-  position. The expected failure passed, and nine tests of `tests/simulation/test_cut_off_tokens.py` failed. With no snapshot there is no note,
+  position. The expected failure passed, and nine tests of `tests/simulation/access/test_cut_off_tokens.py` failed. With no snapshot there is no note,
   and with that place destroyed `cluster recover` would be refused for good, since no move can be logged without a majority.
 - **No reading of the places is enough.** If both were abandoned, the node sees just what it would if the others were dead. Only a credential
   that cannot be revoked would do, at [the price](bugs/cut_off_node_takes_revoked_token.md) of status and metrics in every outage.

@@ -18,7 +18,7 @@ missed most of this: it put 37 to 80% of the samples in the event loop. Counts o
 | The hub announces an entry and has it bundled once, and says so in its reply. | `settling.py` | 5 calls an erasure | 4 an entry |
 | Overlapping erasures wait for what is left of 70 ms after the recent time to settle an entry. | `spacing.py` | 40 entries a second in a burst; `blocked` p50 35 ms, p99 60 | 21; 49 and 87 |
 | A purge's reports wait 25 ms for those of the other replicas, and a stage waits a second to be shown with the completion. | `spacing.py`, `erasure/showing.py` | 15 entries for a lone erasure | 10 |
-| A Bloom filter and a table of recent tombstones in shared memory | `sieve.py` | 184 µs to look up 20 digests after an entry | 29 |
+| A Bloom filter and a table of recent tombstones in shared memory | `tombstone_filter.py` | 184 µs to look up 20 digests after an entry | 29 |
 | Reached records are sorted, and indexed once a purge has logged them all. | `indexing.py` | About 3.6 CPU-s a node, with stalls of 200 ms | 0.17, in steps of 256 records |
 
 These are CPU-seconds above calm from `efface bench --dim 384 --rate 15000` on 14 cores, one run each. Other changes to the stores came between the runs.

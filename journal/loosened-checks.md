@@ -49,7 +49,7 @@ a shard that regrouped without end at 29cc7f0.
 | --- | --- |
 | The test of a deletion whose sync failed passed without its fix | **Fixed.** The files were destroyed, and another replica answered the get. It now reads the node's disk and its log, and has a second tenant that the deletion does not reach. It fails without the deletion at a load, and without the closing of the replica. |
 | The fuzz test of snapshots took any reported loss as an excuse | **Stricter.** A loss must name the damaged object, and count at least the missing items if it gives a count. It passed 8,000 examples. A flipped bit is held to one item in `tests/snapshots/test_damage.py`. |
-| Two tests take the snapshots away, where they took the bundle | **As strict.** Without the bundle no erasure is acknowledged now, so their scene needs the other place. `tests/simulation/test_bundle.py` and the fault `absent_bundle` take the bundle away. |
+| Two tests take the snapshots away, where they took the bundle | **As strict.** Without the bundle no erasure is acknowledged now, so their scene needs the other place. `tests/simulation/bundle/test_bundle.py` and the fault `absent_bundle` take the bundle away. |
 | The centroid test erases rows until one shows | **As strict.** Each purge must be clean, and the test fails if no row shows. |
 | A filter's bound rose to 450,000 bytes | **As strict.** The old case keeps 400,000. The new bound is for numbers, which have tags for ranges too. |
 | The silent-node test avoided the look-up of a route | **Fixed.** It runs both ways. |
@@ -74,7 +74,7 @@ a shard that regrouped without end at 29cc7f0.
 ## A tester's alarm about `meta`
 
 A model tester's own run once found a summary whose `meta` quoted a ticket that was gone. The tester then excused the quote of an erased ticket's last version, with no proof that this was the cause.
-The summary had been rebuilt without that ticket, which only an erasure or a redacting deletion does. `tests/simulation/test_meta_histories.py` mixes both with chains, spreads and restores, and in 100 histories no
+The summary had been rebuilt without that ticket, which only an erasure or a redacting deletion does. `tests/simulation/lineage/test_meta_histories.py` mixes both with chains, spreads and restores, and in 100 histories no
 redaction left a quote. An erasure always leaves it, unless the `meta` names the person. So the narrowed check excuses just what [the manual](../docs/workers.md) says, and no check of `efface chaos` was changed.
 The excuse went with [the fix](bugs/artifact_meta_keeps_erased_words.md): an erasure now takes the `meta` too.
 

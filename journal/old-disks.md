@@ -76,7 +76,7 @@ The node passed as current, and its replicas opened before they had been compare
 | **Raise it every second, in `shards` and then in `control`** | Two small fsyncs a second for each store process. The second was first left out, but a power cut could then take back the evidence |
 
 A node that finds the first count behind the second declares its replicas suspect before any opens. With that check
-switched off, all six cases of `tests/simulation/test_old_shards.py` fail. A missing folder, such as an unmounted volume, counts as old.
+switched off, all six cases of `tests/simulation/erasure/test_old_shards.py` fail. A missing folder, such as an unmounted volume, counts as old.
 
 ### Counting changes, not seconds
 

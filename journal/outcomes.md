@@ -57,7 +57,7 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | N37 | After a restore, an erasure may take too much | No fix possible | The version that an artifact came from, and the fate of the write, were lost with the disks. Hiding wins |
 | N38 | `give-up` loses moved records | Fixed | `test_no_whole_search_lacks_a_record_that_moved_to_the_shard_after_the_snapshot` |
 | N39 | A late write with no `seen` | Fixed | Nothing in it tells it from a new write, so [it may replace nothing](bugs/late_write_without_seen.md) |
-| N40 | Reads are not linearizable | Partly fixed | What was read stays within reach of erasure: `test_a_summary_of_what_was_read_goes_with_the_person`. No new record is shown or saved before its commit: `tests/simulation/test_uncommitted_records.py`. An update can still be seen and lost |
+| N40 | Reads are not linearizable | Partly fixed | What was read stays within reach of erasure: `test_a_summary_of_what_was_read_goes_with_the_person`. No new record is shown or saved before its commit: `tests/simulation/restores/test_uncommitted_records.py`. An update can still be seen and lost |
 | N41 | A chunk has no vector until a worker has run | No fix possible | The model is the user's. The chunk is found by its words at once |
 | N42 | Vector search is approximate | Partly fixed | The stated recall holds on more data, and beside duplicates: `test_recall_holds_on_other_data_and_when_a_filter_drops_the_nearest`. Past `index_memory_mb`, a search among over 32,768 alike vectors is `partial` |
 | N43 | A lost shard is not searchable | No fix possible | No copy is up. The reply says `partial` |
@@ -129,11 +129,11 @@ in [bugs/](bugs), the checks of K55 to K65 in [loosened-checks.md](loosened-chec
 | K23 | A generated TypeScript client does not compile | Fixed | `test_a_generated_client_may_leave_out_optional_fields_and_fill_open_objects` |
 | K24 | A slice that takes an hour fails every snapshot | Fixed | `test_a_slice_may_take_over_an_hour_to_be_saved` |
 | K25 | One replica lags, and another node is gone | Tried and failed | [It did not repeat](bugs/two_waits_that_did_not_repeat.md), unless a majority or the only whole copy was lost. The random schedules still avoid it |
-| K26 | Each artifact copies all its ancestors | Fixed | [It cites its parents' lineages](lineage-depth.md): `tests/simulation/test_inherited_lineage.py` |
-| K27 | A chain or roll-up does not return between erasures | Speed or scale | [Each link is built once, with no wait between](bugs/chain_trickle.md): `tests/simulation/test_returning_chains.py`. What is left is the time of the builds |
-| K28 | One valid write holds a store | Partly fixed | No 503 or failover: `tests/simulation/test_heavy_writes.py`, `tests/simulation/test_writes_at_the_limits.py`. A neighbour's write can still wait 8 s |
+| K26 | Each artifact copies all its ancestors | Fixed | [It cites its parents' lineages](lineage-depth.md): `tests/simulation/lineage/test_inherited_lineage.py` |
+| K27 | A chain or roll-up does not return between erasures | Speed or scale | [Each link is built once, with no wait between](bugs/chain_trickle.md): `tests/simulation/lineage/test_returning_chains.py`. What is left is the time of the builds |
+| K28 | One valid write holds a store | Partly fixed | No 503 or failover: `tests/simulation/writes/test_heavy_writes.py`, `tests/simulation/writes/test_writes_at_the_limits.py`. A neighbour's write can still wait 8 s |
 | K29 | A very large person stalls a store | Partly fixed | `test_no_step_of_a_preview_or_a_page_grows_with_the_person`, `test_no_step_of_an_erasure_grows_with_the_person`. [One native call](bugs/big_person.md) still lists the person's keys |
-| K30 | Long keyword queries, and a wide lease | Fixed | `test_a_lease_takes_memory_in_proportion_to_its_inputs`, and [tests/simulation/test_long_searches.py](bugs/alike_vectors_stall.md) |
+| K30 | Long keyword queries, and a wide lease | Fixed | `test_a_lease_takes_memory_in_proportion_to_its_inputs`, and [tests/simulation/reads/test_long_searches.py](bugs/alike_vectors_stall.md) |
 | K31 | A tenant that keeps erasing is never compacted | Fixed | `test_a_tenant_that_keeps_erasing_is_compacted` |
 | K32 | What a slow node does to the others | Partly fixed | As N54. A slow leader of etcd was not tried |
 | K33 | 45 crowded nodes with a zone frozen record no erasure | Tried and failed | It did not repeat on 15 simulated nodes, in three runs with latencies of 1 to 120 ms: one was acknowledged at least every 2.3 s. A crowded machine was not tried |

@@ -7,7 +7,7 @@ appends, but the request can be held, by a proxy or in a paused process. Meanwhi
 clients are answered. After the restore, etcd is exactly as it was when the held request was right, so it takes that request. The
 other nodes then gave their log up, and the tenants that were created in between were lost.
 
-`tests/simulation/test_held_appends.py` shows it with a proxy that passes held requests on after a restore.
+`tests/simulation/control_log/test_held_appends.py` shows it with a proxy that passes held requests on after a restore.
 
 ## What was tried
 

@@ -8,7 +8,7 @@ person's rows and the cache an answer. Most teams will not move their content to
 ## The design
 
 A row carries the keys of its records, one call gates them, and a purger fetches the keys that erasures have reached.
-[models/outside_keys.py](../models/outside_keys.py) checks the rules, and `tests/simulation/test_outside_stores.py` has the traces of its flaws.
+[models/outside_keys.py](../models/outside_keys.py) checks the rules, and `tests/simulation/outside_stores/test_outside_stores.py` has the traces of its flaws.
 
 **Where an erasure waits.** It could have stayed open until the purger confirmed. But every node, the snapshots and the overseer walk the open
 erasures several times a second, each new replica must sign for them, and the checkpoint encodes them every 10 s. A purger may stay away for weeks. So

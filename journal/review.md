@@ -25,7 +25,7 @@ No leak and no lost write was found.
 
 [bugs.md](bugs.md) has each with its test. Most had one shape: each request was within its limits, and what they added up
 to had none. The simulation could not see that, since its records are tiny and its network has no largest frame.
-`tests/simulation/test_limits.py` now looks at sizes.
+`tests/simulation/availability/test_limits.py` now looks at sizes.
 
 - Catch-up, moves and snapshots took 16 items at a time whatever their size, and a repeated write sent all its stored
   records as one change. Either could exceed a frame, and would then have been tried for ever.

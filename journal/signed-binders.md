@@ -2,7 +2,7 @@
 
 **The problem.** A binder is sealed under the cluster's secret, which every node's folder has and which never changes. It holds the keys of its sheets, and
 carbons are sealed to a public key. So a removed node that could still write to the bundle could make a give-up delete records, or give them other text.
-That was read in the code, and tests/simulation/test_signed_binders.py shows it.
+That was read in the code, and tests/simulation/bundle/test_signed_recovery_manifests.py shows it.
 
 **The design.** Each primary makes an Ed25519 key in memory, and logs its public half before it first writes the binder. It [waits until the bundle has that entry](bugs/old_folders_take_binder_for_damaged.md).
 It signs each write. The binder has a hash of each sheet and carbon. A binder under any other key, or an object with another hash, counts as damaged, and so is saved again or warned of.

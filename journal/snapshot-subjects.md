@@ -58,4 +58,4 @@ and a tenant with many updates would then write all its files at each snapshot. 
 - A row without a key still shows its record's digest and how many subjects it had. If a tenant has had one erasure, those rows are hers.
 - The control log lists the records that each pass of erasures reached, for ever.
 
-The tests are `tests/snapshots/test_traces.py` and `tests/simulation/test_forgetting.py`.
+The tests are `tests/snapshots/test_traces.py` and `tests/simulation/erasure/test_forgetting.py`.

@@ -57,7 +57,7 @@ It used to check the slices that the worker's purge had listed in memory, so ski
 nothing. Now the leader makes the targets from the debt before the purge, and the verifier asks a replica itself which
 records they reached. The list of dead artifacts has to be taken before the purge too: it keeps growing during a burst, and
 a verifier that asked afterwards would call artifacts leftovers that died a moment ago. The price is that both lists are
-fetched twice. Twelve steps are skipped in turn in `tests/simulation/test_custodians.py`.
+fetched twice. Twelve steps are skipped in turn in `tests/simulation/erasure/test_custodians.py`.
 
 ## Completion waits for the bundle
 

@@ -20,7 +20,7 @@ The least is a record's key of 16 bytes, its share of its person's digest, and o
 
 ## What it gains
 
-`benchmarks/facts.py --records 300000`: one shard on three nodes, a folder as the bundle, twelve records a person. Old and new ran in turn on four cores that other work kept busy,
+`benchmarks/recovery_records.py --records 300000`: one shard on three nodes, a folder as the bundle, twelve records a person. Old and new ran in turn on four cores that other work kept busy,
 so the bytes count, and the seconds hardly. The new runs also have [entries](fact-entries.md), and other changes to the purge.
 
 | Three runs each | Before | Now |

@@ -49,7 +49,7 @@ range, through a cell on the board or a refusal, and the reader starts again.
 | an earlier snapshot | It holds the record under the old shard, which never hears of a later subject. | Its purge also asks the tenant's other shards. |
 | a restore | Slices are loaded into shards that no longer own them. | Each snapshot remembers its ranges, and a restore goes back to them. |
 
-The tests in `tests/simulation/test_moves.py` were checked by taking out five of these defences, one at a time (the least
+The tests in `tests/simulation/spreading/test_moves.py` were checked by taking out five of these defences, one at a time (the least
 term, the summarised numbers, the wider snapshot purge, the board's cell and the excluded counts). Each made a test fail.
 
 ## A mistake caught on paper

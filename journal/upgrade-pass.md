@@ -64,4 +64,4 @@ version in the bucket. The log can.
 
 - A cluster that is lost before its pass has ended still relies on the restore's comparison of snapshots (`snapshots/restore/unlogged.py`).
 
-The tests are `tests/simulation/test_upgrade_pass.py`, and `tests/upgrade` on what each of the four releases stored.
+The tests are `tests/simulation/upgrades/test_upgrade_pass.py`, and `tests/upgrade` on what each of the four releases stored.

@@ -72,7 +72,7 @@ A closed index cannot be walked. Each writer's blocks are counted where they are
 when that count is zero. Retired blocks are the one place where the verifier acts: any add retires some, so it gives them
 their chance to be wiped, and then fails on any that is older than its start.
 
-`tests/simulation/test_custodians.py` skips each step in turn. It was written first, with `test_engine_faults.py`: 27 of
+`tests/simulation/erasure/test_custodians.py` skips each step in turn. It was written first, with `test_engine_faults.py`: 27 of
 their 44 cases failed, some only because they name a step that did not exist yet. A skipped fsync,
 or a file that was deleted without being overwritten, cannot be seen through the file system afterwards. [Both are now made good](bugs/verification_misses_skipped_step.md).
 

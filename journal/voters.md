@@ -22,7 +22,7 @@ Existing clusters need no migration: the overseer already added one voter at a t
 
 With three of seven frozen, an erasure took 2.04 s in the simulation, against a limit of 2 s. Each silent node was found by
 its own time-out: 0.4 s for the hub, and then 0.8 s for each node that was asked to write the bundle. When one hub fails,
-a node now looks at all the others at once. `tests/simulation/test_minorities.py` holds the limits.
+a node now looks at all the others at once. `tests/simulation/availability/test_minorities.py` holds the limits.
 
 An upgraded cluster of seven grew to seven voters and was healthy. We then destroyed three nodes and killed the rest, and
 those four never elected a leader. Their write-ahead logs showed the seventh still as a learner: etcd syncs that an entry

@@ -30,7 +30,7 @@ The changes on this page alone took the stores' loops from 11.4, 12.6 and 14.9 m
 | The slots of a record's many subjects are packed as an array, and a plan looks each head up once | 1,000 updates of a record with 50,000 subjects took 2.0 s and held other tenants' writes for 1.5 s. Now 1.0 s and 0.4 s, in one run each, at different times |
 | A write skips the steps that only redactions, patches and losses need | Not timed by itself |
 
-`tests/simulation/test_write_costs.py` and `tests/index/test_alike.py` hold the counts.
+`tests/simulation/writes/test_write_costs.py` and `tests/index/test_alike.py` hold the counts.
 
 ## What failed
 

@@ -37,7 +37,7 @@ wake-up, so what counts is how much different code runs, and how often a process
 | The disk's room is asked once, and the memory less often while much is free | 0.77 ms | 0.45 ms |
 | A vector of length 1 is kept as it came | 0.25 ms for 40 | 0.05 ms |
 
-`tests/simulation/test_write_costs.py` holds these counts.
+`tests/simulation/writes/test_write_costs.py` holds these counts.
 
 The aim was 0.6 of the earlier cost, and it was missed. Two clusters side by side, at 25 calls a second, gave these times in ms. The
 second column also has the catalog in Python, index frames and the new keyword runs, which each add work to a write.

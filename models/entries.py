@@ -1,36 +1,38 @@
-"""A shard's entries in the recovery log, and its binder as their checkpoint. Two primaries write a fact each.
+"""A shard's entries in the recovery log, and its recovery manifest as their checkpoint.
 
-An entry is sealed to a key whose private half only the binder has, and whose public half the control log names. The
-binder has a spare key of its primary's too. A purge logs that one, and its checkpoint drops all others. A new primary
-writes at once, without the home. Before its first checkpoint it reads the earlier entries, which fences their primary.
+Two primaries write a recovery record each. An entry is sealed to a key whose private half only the manifest has, and
+whose public half the control log names. The manifest has a spare key of its primary's too. A purge logs that one, and
+its checkpoint drops all others. A new primary writes at once, without the home. Before its first checkpoint it reads
+the earlier entries, which fences their primary.
 
 The first primary runs on to the end, as one does that is cut off. The second is its successor after a failover, a
 give-up or a restore: it takes nothing from any disk. After a restore, the first still has a control log of its own.
-A reader stands for the check of an old disk, and for another shard's give-up. Fact 0 names Ada.
+A reader stands for the check of an old disk, and for another shard's give-up. Recovery record 0 names Ada.
 
-Left out: the places and chains of the recovery log, which are a set of entries here; sheets and moves (facts.py).
+Left out: the places and chains of the recovery log, which are a set of entries here; recovery segments and moves
+(recovery_records.py).
 """
 
 from typing import NamedTuple
 
 from explorer import STUCK, check, put
 
-UNDONE = "an acknowledged fact cannot be read, and nothing shows that"
-MISSED = "a reader misses a fact that was acknowledged before it began"
-INVENTED = "a fact can be read that was never committed"
+UNDONE = "an acknowledged recovery record cannot be read, and nothing shows that"
+MISSED = "a reader misses a recovery record that was acknowledged before it began"
+INVENTED = "a recovery record can be read that was never committed"
 PAIRED = "Ada can be read after her erasure"
 NONE, PUT, COMMITTED = range(3)
-ADA, NOBODY = 0, -1  # her fact, and the same once it is purged
+ADA, NOBODY = 0, -1  # her recovery record, and the same once it is purged
 
 
 class Entry(NamedTuple):
-    term: int  # each primary has one entry, whose fact has this number too
+    term: int  # each primary has one entry, whose recovery record has this number too
     key: int
 
 
-class Binder(NamedTuple):
+class RecoveryManifest(NamedTuple):
     writer: int = 0
-    facts: frozenset = frozenset()
+    recovery_records: frozenset = frozenset()
     keys: frozenset = frozenset([0, 1])  # a primary's spare is its term and one
     folded: int = -1  # it has all that the entries through this term have
     count: int = 0
@@ -40,17 +42,17 @@ class Primary(NamedTuple):
     write: int = NONE
     entry: Entry | None = None
     key: int = 0
-    held: Binder | None = None  # once it has claimed the binder
+    held: RecoveryManifest | None = None  # once it has claimed the recovery manifest
     earlier: frozenset | None = None  # the entries that it has read
-    draft: Binder | None = None  # of a checkpoint
+    draft: RecoveryManifest | None = None  # of a checkpoint
     is_purging: bool = False
     releases: int = -1
 
 
 class State(NamedTuple):
-    primaries: tuple = (Primary(held=Binder()),)
+    primaries: tuple = (Primary(held=RecoveryManifest()),)
     logged_key: int = 0
-    binder: Binder = Binder()
+    manifest: RecoveryManifest = RecoveryManifest()
     count: int = 0
     entries: frozenset = frozenset()
     fence: int = 0
@@ -60,12 +62,12 @@ class State(NamedTuple):
     is_erased: bool = False
     is_signed: bool = False
     is_put_back: bool = False
-    reader: tuple = ()  # what was acknowledged as it began, the entries, and the binder
+    reader: tuple = ()  # what was acknowledged as it began, the entries, and the recovery manifest
 
 
-def readable(binder, entries):
-    opened = {e.term for e in entries if e.term > binder.folded and e.key in binder.keys}
-    return {max(fact, ADA) for fact in binder.facts} | opened
+def readable(manifest, entries):
+    opened = {e.term for e in entries if e.term > manifest.folded and e.key in manifest.keys}
+    return {max(recovery_record, ADA) for recovery_record in manifest.recovery_records} | opened
 
 
 class Model:
@@ -84,8 +86,8 @@ class Model:
                 yield "!a restore", second._replace(is_restored=True, primaries=(*s.primaries, Primary(key=-1)))
         if not (s.is_erased or self.has_reader) and s.primaries[0].write == COMMITTED:
             yield "!erase Ada", s._replace(is_erased=True)
-        if s.binder.count and not (s.is_put_back or s.is_erased or s.reader) and len(s.primaries) == 1:
-            yield "!an old binder is put back", s._replace(binder=Binder(), is_put_back=True)
+        if s.manifest.count and not (s.is_put_back or s.is_erased or s.reader) and len(s.primaries) == 1:
+            yield "!an old recovery manifest is put back", s._replace(manifest=RecoveryManifest(), is_put_back=True)
         if not s.is_put_back:
             for term, p in enumerate(s.primaries):
                 steps = (*self._write(s, term, p), *(() if s.is_away else self._checkpoint(s, term, p)))
@@ -99,7 +101,7 @@ class Model:
             yield "put", p._replace(write=PUT), {}
         if p.write == PUT and (is_current or s.is_restored) and (term or not s.is_erased):
             yield "commit", p._replace(write=COMMITTED), {}
-        has_key = p.key >= 0 and (p.held or self.flaw != "the key is only in the binder")
+        has_key = p.key >= 0 and (p.held or self.flaw != "the key is only in the recovery manifest")
         if p.write and not p.entry and has_key:
             yield "seal", p._replace(entry=Entry(term, p.key)), {}
         if p.entry and (p.write == COMMITTED or self.flaw == "an entry goes before its commit"):
@@ -114,8 +116,8 @@ class Model:
         is_current = term == len(s.primaries) - 1
         spare = 1 if self.flaw == "the spare key is the predecessor's" else term + 1
         if not p.held:
-            claimed = s.binder._replace(writer=term, keys=s.binder.keys | {spare})
-            yield "claim", p._replace(held=claimed), {"binder": claimed}
+            claimed = s.manifest._replace(writer=term, keys=s.manifest.keys | {spare})
+            yield "claim", p._replace(held=claimed), {"manifest": claimed}
         if p.earlier is None:
             found = frozenset(e for e in s.entries if e.term < term and self.flaw != "earlier entries are not read")
             yield "read", p._replace(earlier=found), {"fence": max(s.fence, term * (self.flaw != "no fence"))}
@@ -134,9 +136,9 @@ class Model:
             return
         if not p.draft and (draft := self._draft(term, p, spare)) != p.held:
             yield "begin a checkpoint", p._replace(draft=draft._replace(count=p.held.count + 1)), {}
-        elif p.draft and p.draft != p.held and s.binder == p.held:
+        elif p.draft and p.draft != p.held and s.manifest == p.held:
             releases = p.draft.folded if self.flaw == "entries go before the count" else p.releases
-            yield "write the binder", p._replace(held=p.draft, releases=releases), {"binder": p.draft}
+            yield "write the recovery manifest", p._replace(held=p.draft, releases=releases), {"manifest": p.draft}
         elif p.draft == p.held:
             count = max(s.count, p.held.count)
             yield "write the count", p._replace(draft=None, releases=p.held.folded), {"count": count}
@@ -145,33 +147,37 @@ class Model:
 
     def _draft(self, term, p, spare):
         own = {term} if p.entry and self.flaw != "a checkpoint leaves out an entry" else set()
-        facts = readable(p.held, p.earlier) | own
-        if p.is_purging or NOBODY in p.held.facts:
-            facts = {NOBODY if fact == ADA else fact for fact in facts}
+        recovery_records = readable(p.held, p.earlier) | own
+        if p.is_purging or NOBODY in p.held.recovery_records:
+            recovery_records = {
+                NOBODY if recovery_record == ADA else recovery_record for recovery_record in recovery_records
+            }
         keys = p.held.keys if self.flaw == "a purge keeps the key" else p.held.keys & {p.key, spare}
-        return p.held._replace(facts=frozenset(facts), keys=keys, folded=max(p.held.folded, term - (not p.entry)))
+        return p.held._replace(
+            recovery_records=frozenset(recovery_records), keys=keys, folded=max(p.held.folded, term - (not p.entry))
+        )
 
     def _read(self, s):
         if not s.reader:
             yield "!a reader begins", s._replace(reader=(s.acknowledged, None, None))
             return
-        due, entries, binder = s.reader
-        is_binder_first = self.flaw == "the binder is read before the entries"
-        if entries is None and (binder or not is_binder_first):
-            yield "it reads the entries", s._replace(reader=(due, s.entries, binder))
-        if binder is None and (entries is not None or is_binder_first):
-            yield "it reads the binder", s._replace(reader=(due, entries, s.binder))
+        due, entries, manifest = s.reader
+        is_manifest_first = self.flaw == "the recovery manifest is read before the entries"
+        if entries is None and (manifest or not is_manifest_first):
+            yield "it reads the entries", s._replace(reader=(due, s.entries, manifest))
+        if manifest is None and (entries is not None or is_manifest_first):
+            yield "it reads the recovery manifest", s._replace(reader=(due, entries, s.manifest))
 
     def broken(self, s):
-        found = readable(s.binder, s.entries)
-        if not s.acknowledged <= found and s.binder.count >= s.count:
+        found = readable(s.manifest, s.entries)
+        if not s.acknowledged <= found and s.manifest.count >= s.count:
             return UNDONE
-        if any(s.primaries[fact].write != COMMITTED for fact in found):
+        if any(s.primaries[recovery_record].write != COMMITTED for recovery_record in found):
             return INVENTED
         if s.reader and None not in s.reader and not s.reader[0] <= readable(s.reader[2], s.reader[1]):
             return MISSED
-        is_sealed = any(entry.term == ADA and entry.key in s.binder.keys for entry in s.entries)
-        return PAIRED if s.is_signed and (ADA in s.binder.facts or is_sealed) else None
+        is_sealed = any(entry.term == ADA and entry.key in s.manifest.keys for entry in s.entries)
+        return PAIRED if s.is_signed and (ADA in s.manifest.recovery_records or is_sealed) else None
 
     def settled(self, s):
         """The present primary's write is acknowledged, though the home stays away. Only a restore needs it."""
@@ -187,10 +193,10 @@ if __name__ == "__main__":
         "no fence": UNDONE,
         "entries go before the count": UNDONE,
         "a key is dropped with no word to the log": UNDONE,
-        "the binder is read before the entries": MISSED,
+        "the recovery manifest is read before the entries": MISSED,
         "a purge keeps the key": PAIRED,
         "the spare key is the predecessor's": PAIRED,
-        "the key is only in the binder": STUCK,
+        "the key is only in the recovery manifest": STUCK,
     }
     check(
         *((flaw, Model(flaw, has_reader=failure == MISSED), failure) for flaw, failure in flaws.items()),

@@ -8,8 +8,8 @@ the gate is unclaimed, has the segment's epoch, and the recorder has applied the
 `Control` has the control log's entries, a fork after a start on old disks, and the note in the snapshots' place.
 `Membership` has a mirror that joins and is dropped, and the leases that it gives.
 
-Left out: several shards, which are independent; the entries' keys (facts.py); moves, which close the gate as a claim
-does (facts.py); the length of leases (leases.py).
+Left out: several shards, which are independent; the entries' keys (recovery_records.py); moves, which close the gate as
+a claim does (recovery_records.py); the length of leases (leases.py).
 """
 
 from itertools import combinations
@@ -105,7 +105,7 @@ class ShardState(NamedTuple):
     acknowledged: frozenset = frozenset()
     taking: tuple = ()  # the places that the new primary reads
     is_taken: bool = False
-    binder: frozenset = frozenset()
+    manifest: frozenset = frozenset()
     covered: frozenset = frozenset()  # by a checkpoint that found no claim
     listed: frozenset = frozenset()  # by the collector: a place, and a segment's name
     doomed: frozenset = frozenset()  # those that it has read, and found covered
@@ -142,7 +142,7 @@ class Shard(Recording):
         if self.collects:
             yield from self._collect(s)
         if self.restores:
-            yield from self.restore(s, s.binder)
+            yield from self.restore(s, s.manifest)
 
     def _take_over(self, s):
         if not s.term:
@@ -151,13 +151,13 @@ class Shard(Recording):
             at = unfenced[0]
             yield f"fence ({at})", s._replace(places=put(s.places, at, s.places[at]._replace(fence=1)))
         elif not s.is_taken and not s.places[0].is_claimed:
-            binder = s.binder | records_in(s.places, s.taking)
-            yield "read and checkpoint", s._replace(is_taken=True, binder=binder, covered=frozenset(self.entries))
+            manifest = s.manifest | records_in(s.places, s.taking)
+            yield "read and checkpoint", s._replace(is_taken=True, manifest=manifest, covered=frozenset(self.entries))
 
     def _collect(self, s):
         for entry in set(self.entries) - s.covered if not s.term else ():
             if not s.places[0].is_claimed:
-                yield f"checkpoint {entry}", s._replace(binder=s.binder | {entry}, covered=s.covered | {entry})
+                yield f"checkpoint {entry}", s._replace(manifest=s.manifest | {entry}, covered=s.covered | {entry})
         for at, place in enumerate(s.places):
             if place.segments and not place.epoch and not place.is_claimed:
                 listed = s.listed | {(at, *segment[:2]) for segment in place.segments}
@@ -175,7 +175,7 @@ class Shard(Recording):
     def broken(self, s):
         if s.is_restored and not s.acknowledged <= s.found:
             return UNDONE
-        return DROPPED if s.is_taken and not s.acknowledged <= s.binder else None
+        return DROPPED if s.is_taken and not s.acknowledged <= s.manifest else None
 
     def settled(self, s):
         return bool(s.term or s.asked) or len(s.acknowledged) == len(self.entries)
@@ -277,7 +277,7 @@ class MembershipState(NamedTuple):
     applied: int = 0  # by the recorder, which may be cut off
     begun: int = -1  # the step that the primary had applied when it began its entry
     acknowledged: frozenset = frozenset()
-    binder: frozenset = frozenset()
+    manifest: frozenset = frozenset()
     looked: bool = False  # at the mirror, and found no claim
     is_late: bool = False  # that look began after the restore had made its claims
     has_late_lease: bool = False
@@ -294,12 +294,12 @@ class Membership(Recording):
     def steps(self, s):
         yield from self.writes(s, lambda *_: True)
         is_held = s.tail == s.step or (s.step == 1 and self.flaw == "a mirror counts before the tail names it")
-        is_covered = s.begun not in (0, 1, 2) or s.binder or self.flaw == "a mirror is dropped before the checkpoints"
+        is_covered = s.begun not in (0, 1, 2) or s.manifest or self.flaw == "a mirror is dropped before the checkpoints"
         if s.step < 4 and (is_held or s.step in (0, 2)) and (s.step != 3 or is_covered):
             yield "the next step", s._replace(step=s.step + 1)
         if not s.places[0].is_claimed:
             yield "write the tail", s._replace(tail=s.step)
-            yield "checkpoint", s._replace(binder=frozenset([0] * (s.begun >= 0)))
+            yield "checkpoint", s._replace(manifest=frozenset([0] * (s.begun >= 0)))
         yield "the recorder applies the log", s._replace(applied=s.step)
         if s.begun < 0:
             yield "begin an entry", s._replace(begun=s.step)
@@ -319,7 +319,7 @@ class Membership(Recording):
                 s._replace(places=claimed, asked=(0, 1) if s.tail in (1, 2, 3) else (0,)),
             )
         else:
-            yield from self.restore(s, s.binder)
+            yield from self.restore(s, s.manifest)
 
     def broken(self, s):
         return UNDONE if s.is_restored and not s.acknowledged <= s.found else SERVED if s.has_late_lease else None

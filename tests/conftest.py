@@ -33,7 +33,7 @@ LONG = (
     "cluster/test_membership.py",
     "cluster/test_identity.py",
     "simulation/test_schedules.py",
-    "simulation/test_writes_at_the_limits.py",
+    "simulation/writes/test_writes_at_the_limits.py",
     "simulation/test_planted.py",
     "test_models.py",
     "cluster/test_heavy_previews.py",

@@ -25,7 +25,7 @@ from efface.snapshots.format import content, keytree
 from tests.simulation.faults import Faults
 from tests.simulation.scenarios import TENANT, write
 from tests.simulation.schedule import simulate
-from tests.simulation.test_snapshots import take
+from tests.simulation.snapshots.test_snapshots import take
 from tests.simulation.world import Shape
 from tests.snapshots.living import QUICK, ticket
 from tests.snapshots.test_archive import filled

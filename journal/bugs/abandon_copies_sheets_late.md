@@ -9,6 +9,6 @@ had written them again, a restore or a give-up would have undone deletions.
 
 **Fix.** The sheets are copied first, for as long as the old place answers. Closing the gate is only tried.
 
-**Test.** `test_the_sheets_are_in_the_new_bundle_before_it_is_in_force`.
+**Test.** `test_the_recovery_segments_are_in_the_new_bundle_before_it_is_in_force`.
 
 **Cost.** Abandoning a bundle whose writes hang takes five seconds more.

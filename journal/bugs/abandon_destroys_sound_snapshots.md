@@ -13,7 +13,7 @@ take the snapshots along. Errors are retried for ten seconds, and before a place
 are asked. Remembering the failed call instead would not have covered a clearing that ends by itself just before the
 command.
 
-**Tests.** `tests/simulation/test_repeated_moves.py`. Several older tests abandoned sound places to reach the code
+**Tests.** `tests/simulation/snapshots/test_repeated_moves.py`. Several older tests abandoned sound places to reach the code
 behind. One now loses the places first, and the others skip the look with `unchecked_abandonment`.
 
 **Cost.** Abandoning a place that fails or hangs takes up to about 25 s longer. `AdvanceArchiveMove` has one more field, and so has
@@ -27,7 +27,7 @@ also gave them up if the new place was briefly unmounted. Developers (models) fo
 
 **Fix.** The move [copies what can be read](../salvage.md), and a repeat gives up nothing.
 
-**Tests.** `tests/simulation/test_salvaged_snapshots.py`, and the last two in `tests/simulation/test_repeated_moves.py`.
+**Tests.** `tests/simulation/snapshots/test_salvaged_snapshots.py`, and the last two in `tests/simulation/snapshots/test_repeated_moves.py`.
 
 **Cost.** Erasures wait while the snapshots are copied. If a place is destroyed a second time and replaced at the same path,
 the operator must first delete the snapshots.

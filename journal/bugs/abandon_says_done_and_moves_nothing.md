@@ -10,6 +10,6 @@ and the cluster stayed where it was.
 **Fix.** If they are not the ones in force, it goes on as a plain move, since the archive is whole. Its state is that
 move's.
 
-**Tests.** `tests/simulation/test_repeated_moves.py`.
+**Tests.** `tests/simulation/snapshots/test_repeated_moves.py`.
 
 **Cost.** `MoveArchive` has one more field, so that earlier logs replay as they ran.

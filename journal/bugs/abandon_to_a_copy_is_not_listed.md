@@ -11,7 +11,7 @@ marker too.
 **Fix.** The state keeps the places of each abandoned archive, through moves and restores. Only emptying those ends the
 listing. A copy is emptied as before, and loses the marker.
 
-**Tests.** `tests/simulation/test_abandoned_places.py`.
+**Tests.** `tests/simulation/snapshots/test_abandoned_places.py`.
 
 **Cost.** One more field in a checkpoint. The same storage under a new path stays listed.
 

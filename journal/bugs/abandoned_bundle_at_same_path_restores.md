@@ -10,6 +10,6 @@ had the same path, or if the snapshots' place had moved since.
 **Fix.** The path exempts only a tail that is empty or has just been moved. A move of the snapshots copies the note, or
 writes a new one if it is lost. Abandoning both places leaves it in the new one too.
 
-**Tests.** `tests/simulation/test_abandoned_places.py`.
+**Tests.** `tests/simulation/snapshots/test_abandoned_places.py`.
 
 **Cost.** A new bundle that the nodes had only partly filled when the cluster was lost is refused as well.

@@ -11,6 +11,6 @@ that is back. It names a position that the old tail lacks, so a bundle that is i
 old tail as moved was rejected: a late write, or a second name for the bundle in force, would have sent the nodes in a
 circle. The last ten abandonments of a bundle are now kept however many other moves follow.
 
-**Tests.** `tests/simulation/test_abandoned_places.py`.
+**Tests.** `tests/simulation/snapshots/test_abandoned_places.py`.
 
 **Cost.** One more small object, and one read of the old place every ten seconds until it is back.

@@ -11,7 +11,7 @@ rest for a case that no fix can reach, but it is one only while the places stay 
 **Fix.** The snapshots' leader looks for the old places every ten seconds, and leaves the word in each once it finds the
 archive's marker there (`snapshots/move/abandoned_places.py`). The log already has the places and the marker, so no format changes.
 
-**Tests.** `tests/simulation/test_abandoned_places.py`.
+**Tests.** `tests/simulation/snapshots/test_abandoned_places.py`.
 
 **Cost.** One read of each old place every ten seconds, until it is back or ten more moves have been made.
 

@@ -39,7 +39,7 @@ The cluster ends as it would have by waiting for the node: three of five.
 **Left.** If the second node dies in the seconds before the dealing, the two dead disks do hold the key, and nothing can destroy it.
 Removing or replacing both [ends the wait](half_replaced_never_completes.md).
 
-**Tests.** `tests/simulation/test_absent_keepers.py`, and on real nodes
+**Tests.** `tests/simulation/proof/test_absent_keepers.py`, and on real nodes
 `test_a_cluster_that_grew_while_a_node_was_dead_destroys_the_key_of_a_second`.
 
 **Cost.** `OpenDealing` and a checkpoint's dealings have `carried`, about 100 bytes for each absent keeper and key.

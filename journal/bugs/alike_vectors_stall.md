@@ -17,7 +17,7 @@ The thread wipes its buffers after each search, and a purge of the caches waits 
 
 With eight such searchers of either kind, another tenant's erasure is now acknowledged within 0.1 s.
 
-**Tests.** tests/simulation/test_long_searches.py. The two that were expected to fail timed or counted one call of the index,
+**Tests.** tests/simulation/reads/test_long_searches.py. The two that were expected to fail timed or counted one call of the index,
 which is as long as ever. Their successors count what is done on the loop.
 
 **Cost.** A long search is not cached, may wait behind another tenant's, and reads about 512 rows twice. A tenant's erasure

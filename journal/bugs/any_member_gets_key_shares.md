@@ -18,7 +18,7 @@ the owner is away or that the dealing is not whole.
 **Left.** A captured member can still append to the log, and so make itself a voter or mark a node as away. It then leaves an entry that shows it.
 
 **Tried.** `experiments/endorsed_tokens.patch` takes an admin token only with the operator's signature. It also gives another node's share only
-to the leader, and only if the keeper has itself missed the owner. The expected failure then passed, as did `tests/simulation/test_keys.py`.
+to the leader, and only if the keeper has itself missed the owner. The expected failure then passed, as did `tests/simulation/proof/test_keys.py`.
 We did not take it, because the three tests that come with it fail:
 
 | What still happens | Why |

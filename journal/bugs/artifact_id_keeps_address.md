@@ -16,4 +16,4 @@ the erasure has left is still served, which `erased` denies, and the reading of 
 **Cost.** The bystanders in that artifact lose it until it is posted under another id. An artifact with such an id that was made from none
 of the person's records is not reached by the erasure, and stays in the list of remains.
 
-**Tests.** `tests/simulation/test_artifact_ids.py`.
+**Tests.** `tests/simulation/lineage/test_artifact_ids.py`.

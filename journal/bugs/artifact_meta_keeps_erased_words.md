@@ -13,6 +13,6 @@
 - **Stored data.** The upgrade [cleans what was rebuilt before](../old-meta.md). `tests/engine/test_old_meta.py` and `tests/upgrade` show that.
 - **Weighed.** Taking every word of a name for a possible id would let the erasure of a user "summary" or "17" destroy other people's summaries for good. So a
   word counts only after a path's mark, or with both letters and digits.
-- **Tests.** `tests/simulation/test_artifact_meta.py`, `test_artifact_ids.py` and `test_meta_histories.py`, and `tests/engine/test_citations.py` for the verifier. The
+- **Tests.** `tests/simulation/lineage/test_artifact_meta.py`, `test_artifact_ids.py` and `test_meta_histories.py`, and `tests/engine/test_citations.py` for the verifier. The
   artifacts of the seeded schedules and of `efface chaos` now quote their ancestors in `meta`, with no excuse.
 - **Cost.** Each artifact that an erasure reaches loses its `meta`, so filters miss it until it is posted again. So does one whose row in a snapshot is damaged.

@@ -10,6 +10,6 @@ all its tenants stayed open.
 **Fix.** It now closes only that replica, which tries again every two seconds. Once two other replicas are trusted and
 this one is not, it destroys the slice and is copied afresh. Not sooner: the error may pass, and it may hold a last copy.
 
-**Test.** `test_a_file_that_cannot_be_read_is_replaced_from_the_other_replicas`, in `tests/simulation/test_half_copies.py`.
+**Test.** `test_a_file_that_cannot_be_read_is_replaced_from_the_other_replicas`, in `tests/simulation/replication/test_half_copies.py`.
 
 **Cost.** The whole slice is copied for one bad block.

@@ -9,6 +9,6 @@
 **Fix.** It gets 409 `foreign_cursor`, as any other cursor that cannot be placed. The feed then starts again, which repeats
 events and skips none.
 
-**Test.** `tests/simulation/test_reports.py`, which asserted that such a cursor is accepted, now asserts the refusal.
+**Test.** `tests/simulation/proof/test_reports.py`, which asserted that such a cursor is accepted, now asserts the refusal.
 
 **Cost.** A feed whose cursor is from before 1d888f0 reads from the start once.

@@ -42,7 +42,7 @@ commit would wait for the bundle's store, and writes would stop while it is away
 The results of jobs are not noted there, since they can be made again.
 
 **Tests.** `test_a_bare_majority_with_an_old_disk_misses_no_write` and
-`test_a_disk_from_just_before_the_last_write_does_not_answer_alone` in `tests/simulation/test_unnoticed_old_disks.py`.
+`test_a_disk_from_just_before_the_last_write_does_not_answer_alone` in `tests/simulation/replication/test_unnoticed_old_disks.py`.
 
 On five real nodes, once each, a shard's three were killed and one returned with its `shards` and `control` folders from before the
 last write. Before the fix it answered without that record. With it, it refused until its peers were back.

@@ -7,7 +7,7 @@
 - **Fix.** Previews and pages take 1,024 heads to a step. An erasure removes 4,096 phrases at once, and marks the other
   records as `leaving`. The purge removes those, and so does any suggestion, in steps, before it is answered.
 - **Tests.** `test_no_step_of_a_preview_or_a_page_grows_with_the_person` and
-  `test_an_erasure_removes_many_phrases_in_steps_and_none_is_suggested_meanwhile` in `tests/simulation/test_heavy_reads.py`.
+  `test_an_erasure_removes_many_phrases_in_steps_and_none_is_suggested_meanwhile` in `tests/simulation/reads/test_heavy_reads.py`.
 - **Cost.** The first suggestion after such an erasure waits for the removal. Each suggestion takes a task in the store.
 
 ## The erasure itself
@@ -22,7 +22,7 @@
 - **Fix.** A slice hides 8,192 records at once, and then 512 in a step (`shard/hiding.py`). Meanwhile the board names its tenant for that shard, and
   the gate is shut for it. The tenant's new calls wait for 2 s, and then get 503. Its jobs are put off. The census and the purge
   finish the hiding before they begin.
-- **Tests.** `tests/simulation/test_large_erasures.py`. The simulation's schedules also ran with one record to a step, and pauses between.
+- **Tests.** `tests/simulation/erasure/test_large_erasures.py`. The simulation's schedules also ran with one record to a step, and pauses between.
 - **Cost.** With 500,000 records, three nodes on four cores, one run: the tenant's first search takes 6.3 s, and a neighbour's
   slowest write 0.5 s. The gate reads one more shared number. [Two at once](third_tenant_refused.md) shut the gate for all, at first.
 - **It came back** at 0.3.0, with neighbours' writes over 750 ms. The steps of hiding, of previews and of pages ran outside the scheduler, so a write met one in each of its turns.

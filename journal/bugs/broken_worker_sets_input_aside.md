@@ -21,7 +21,7 @@ evidence. A tester (a model) proposed that such a verdict need not last.
 - **Fix.** Unless a strike came from a named worker that had itself succeeded, the primary queues that input again after ten minutes, and
   then after pauses that double (`shard/jobs/retrials.py`). One failure sets it aside again. To demand three fair ones might never end
   in a quiet tenant, and builds wait for a queued input. For the same reason a retrial waits until a worker asks for the recipe.
-- **Test.** `tests/simulation/test_retrials.py`.
+- **Test.** `tests/simulation/jobs/test_retrials.py`.
 - **Cost.** A bad input fails seven more times in its first day. Each retrial rebuilds what descends from it, as `efface jobs retry` does.
 - **After a new term or a move.** Verdicts are in the primary's memory, and at first were forgotten then. Now a primary doubts every input that it
   finds set aside, and offers it after ten minutes. So a bad input fails at least once more for each new primary. Storing the doubt would spare that,

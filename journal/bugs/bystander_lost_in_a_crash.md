@@ -12,7 +12,7 @@ The list and its tests are gone: [the ledger now decides](found_from_the_log.md)
 - **Fix.** A purge leaves a record that names other people and that only a later erasure covers (`with_unlisted_people`). It stays
   hidden, as if its erasure had come just after that purge, and its own purge takes it. The sweep and a move first have the primary
   store the list (`shard/listing.py`).
-- **Tests.** The three `test_a_person_is_listed_though_...` about a purge, a sweep and a move in `tests/simulation/test_bystanders.py`.
+- **Tests.** The three `test_a_person_is_listed_though_...` about a purge, a sweep and a move in `tests/simulation/proof/test_bystanders.py`.
 - **Cost.** While later erasures wait, a purge looks each record up in the tombstones twice. A move may wait for one more commit.
 - **Left.** Memory still bridges two cases, which a crash of all replicas would lose: a sweep that reaches no primary, since
   removing the text comes first; and [a call that is under way](write_in_flight_loses_bystander.md) as a very large person is hidden.

@@ -10,6 +10,6 @@ first. That hid the wrong person.
 **Fix.** No answer is a 503, and the client asks again. Lower case needs no answer.
 
 **Test.** `test_capitals_that_may_be_of_an_address_with_a_dotless_i_are_not_erased_as_another` in
-`tests/simulation/test_spellings.py`.
+`tests/simulation/erasure/test_spellings.py`.
 
 **Cost.** While a tenant has a lost shard, an address with a capital `I` must be given in lower case.

@@ -10,4 +10,4 @@ key, a first write needed them too.
 **Fix.** The primary asks the voters, its own node first. Any node gets the public key, which the voter makes if there is none. The private one, which
 opens no snapshot, goes only to the primary of a shard that the log shows to be reloading. The voter first brings its log up to date.
 
-**Tests.** `test_carbons_without_votes.py`.
+**Tests.** `test_write_backups_without_votes.py`.

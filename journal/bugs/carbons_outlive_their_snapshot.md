@@ -9,7 +9,7 @@ Found by a tester (a model), with `deleted_snapshot_loses_writes` and `lost_bind
 **Fix.** It does. A primary that finds no such snapshot begins one, and a give-up from an older one warns. To keep carbons until the oldest
 snapshot goes was rejected: the binder would list a week's, and each write replaces it.
 
-**Test.** `test_writes_that_are_in_no_snapshot_and_no_carbon_get_a_new_snapshot`.
+**Test.** `test_writes_that_are_in_no_snapshot_and_no_write_backup_get_a_new_snapshot`.
 
 **Cost.** A snapshot that nobody asked for. The writes are still exposed until it is ready.
 

@@ -18,7 +18,7 @@ A shard sweeps once for each deletion. So any text that was on its way during th
 | Deleted a new artifact | The primary's clock was years behind, and no run had yet logged a time. | Each night logs one, rules or not. |
 | Kept an artifact for years | That clock was years ahead. | A run gives it the present time. |
 
-**Tests.** `tests/simulation/test_cascade_races.py` and `test_retention_races.py`.
+**Tests.** `tests/simulation/lineage/test_cascade_races.py` and `test_retention_races.py`.
 
 **Two more** were first only argued, and then shown in the simulation:
 

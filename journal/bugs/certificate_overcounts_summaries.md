@@ -41,7 +41,7 @@ but waits a quarter of a second at most and never fails for it.
 names such erasures in its `Counted`, and their certificates say `at_least`. Withholding the replica's word that its count is exact would have needed no new
 field, but no later erasure in any tenant of that purge could then have said that it found nothing.
 
-**Test.** `tests/simulation/test_deleted_parents.py`, `test_a_summary_with_no_parent_left_does_not_count_as_rebuilt`, `test_a_summary_that_an_earlier_erasure_has_purged_is_not_counted_again`,
+**Test.** `tests/simulation/lineage/test_deleted_parents.py`, `test_a_summary_with_no_parent_left_does_not_count_as_rebuilt`, `test_a_summary_that_an_earlier_erasure_has_purged_is_not_counted_again`,
 `test_a_report_does_not_say_that_a_persons_own_summary_drew_on_other_data`
 
 **Cost.** A summary that another erasure's purge takes just before it is counted is left out. The counts are lower bounds.

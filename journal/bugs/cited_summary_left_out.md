@@ -13,7 +13,7 @@ Previews and lineages always do so. A search does between `BeginPassing` and `En
 shares one such span. A flip in the log for each summary was not built: each would start every read of the tenant again,
 so a client that cites thousands would starve the long ones.
 
-**Test.** `tests/simulation/test_passing_summaries.py`.
+**Test.** `tests/simulation/spreading/test_passing_summaries.py`.
 
 **Cost.** Two new commands, and two entries for each run of handovers. During one, and for up to 3 s after it, the tenant's
 searches take two rounds and are neither batched nor cached. A preview of a spread tenant takes two rounds.

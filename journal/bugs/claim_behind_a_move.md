@@ -10,6 +10,6 @@ took the failure to get there for an outage.
 
 **Fix.** A look stops at the first tail of a later generation.
 
-**Test.** `test_a_claim_counts_though_the_bundle_has_since_moved_out_of_the_old_machines_reach` in `tests/simulation/test_claim_checks.py`.
+**Test.** `test_a_claim_counts_though_the_bundle_has_since_moved_out_of_the_old_machines_reach` in `tests/simulation/bundle/test_claim_checks.py`.
 
 **Cost.** None.

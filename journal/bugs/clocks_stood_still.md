@@ -7,11 +7,11 @@ new cluster had erased.
 
 **Cause.** By its own clock its lease still ran, and its next look at the bundle was not yet due.
 
-**Fix.** Before its freshness round, a request waits for a read of the tail that began after it arrived (`gate/glances.py`). The log
+**Fix.** Before its freshness round, a request waits for a read of the tail that began after it arrived (`gate/claim_checks.py`). The log
 process makes one read at a time for all who wait, and a claim ends the lease. Erasures do not wait, since they write to the bundle anyway.
 After a read that fails or takes 250 ms, a serving process stops waiting until one succeeds. So a bundle that hangs costs one wait.
 
-**Tests.** `tests/simulation/test_stopped_machines.py`. The simulated store answers this read at once. With its usual pause of up to 10 ms,
+**Tests.** `tests/simulation/bundle/test_stopped_machines.py`. The simulated store answers this read at once. With its usual pause of up to 10 ms,
 every request came later, and `test_counts_and_hits_are_exact_at_every_moment` made too few checks during its move.
 
 **Cost.** Three real nodes answered one keyword search at a time, in three alternating runs of 500, on a machine with more load than cores.

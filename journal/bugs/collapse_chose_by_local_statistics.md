@@ -12,6 +12,6 @@ itself, so several nodes chose, each under its own statistics.
 **Fix.** The merge asks again whenever several nodes have collapsed their matches without the tenant's statistics. The answer
 thus no longer depends on a guess of how the search will be routed.
 
-**Test.** `test_a_collapsed_search_shows_the_best_chunk_of_each_ticket_through_any_node` in `tests/simulation/test_hit_meta.py`.
+**Test.** `test_a_collapsed_search_shows_the_best_chunk_of_each_ticket_through_any_node` in `tests/simulation/reads/test_hit_meta.py`.
 
 **Cost.** Such a search takes two rounds, as it already did on a tenant that fits on no node.

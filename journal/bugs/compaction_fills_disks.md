@@ -13,7 +13,7 @@ It may borrow from the reserve, since it makes room, but stops at the last quart
 In the script no disk had less than 287 MB free, with a reserve of 256 MB, and all ended with 731 MB.
 
 **Tests.** `test_a_compaction_needs_no_room_for_all_that_it_moves` and `test_a_compaction_waits_while_most_of_the_reserve_is_gone` in
-`tests/simulation/test_compaction.py`.
+`tests/simulation/erasure/test_compaction.py`.
 
 **Cost.** Near the reserve, a compaction purges its slice once for each file. With under a quarter of the reserve free, an erasure gives
 back only the files in which nothing lives.

@@ -17,7 +17,7 @@ race with the leader. If damage keeps a part from being verified, the purge is r
 **Not chosen.** Opening the proven erasures again. A restore must replay the same leaves, and held erasures have already given their
 keys to outside stores.
 
-**Tests.** The last three of `tests/simulation/test_older_heads.py`, and on real nodes `tests/snapshots/test_older_bundle.py`.
+**Tests.** The last three of `tests/simulation/bundle/test_older_heads.py`, and on real nodes `tests/snapshots/test_older_bundle.py`.
 
 **Cost.** One read of the head for each batch of completions. After an old head, no erasure completes until those parts are verified,
 which takes a new snapshot if that head lists files that are gone. The head and `ArchiveOutdated` gain a field, and the log a command.

@@ -12,7 +12,7 @@ watermark, so the next `condense` took them all: the summaries were late, and no
 **Fix.** `condense` goes over the shards again if a range has changed its owner since the pass began. Each shard's reply names
 the last such change that it knows of, since the serving node may lag the log. The cursor carries the start of the pass.
 
-**Test.** `tests/simulation/test_condense_in_spread.py` delays the call to the source until its records have moved.
+**Test.** `tests/simulation/spreading/test_condense_in_spread.py` delays the call to the source until its records have moved.
 
 **Cost.** During a spread there are more passes, and each may make a small summary of the records written since the last.
 The call ends when a pass fits between two moves.

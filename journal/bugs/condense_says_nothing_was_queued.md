@@ -28,4 +28,4 @@ An item for each request would have to be found and dropped again, which takes a
 takes the oldest. They are watermarks, which snapshots, moves and restores know already. The cost is two small items for each summary that a client's
 `condense` posts; the nightly job writes none. A tally is forgotten once 16 later requests have queued work in the tenant, or 30 minutes after it last rose.
 
-**Tests.** `tests/simulation/test_queued_counts.py`.
+**Tests.** `tests/simulation/writes/test_queued_counts.py`.

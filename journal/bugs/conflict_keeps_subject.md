@@ -20,7 +20,7 @@ After another write the try gets `"doubt": "replaced"`, and the Python client ra
 | The mark in `writes` alone | A lone writer's retry would raise after a failover |
 | A get lists the subject after the first step | It would show a person's id before it is committed |
 
-**Tests.** `tests/simulation/test_dirty_reads.py`: a job result between the steps, and a failover followed by nothing, a
+**Tests.** `tests/simulation/reads/test_dirty_reads.py`: a job result between the steps, and a failover followed by nothing, a
 job result, an update or a repeat.
 
 **Cost.** A fenced record is read once more.

@@ -14,7 +14,7 @@ a mark, and `efface erasure show` has a line. Fetching each certificate in the b
 a call for each row.
 
 **Test.** `test_beside_a_purger_neither_its_store_nor_an_abandoned_one_is_called_verified`,
-`test_show_names_what_was_abandoned`, and an assertion for a node in tests/simulation/test_changing_members.py.
+`test_show_names_what_was_abandoned`, and an assertion for a node in tests/simulation/control_log/test_changing_members.py.
 
 **Cost.** One optional field in a reply. A status or a page of them decodes one proof for each complete batch, which
 only clusters with custodians did before. That was not measured.

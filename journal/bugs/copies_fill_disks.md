@@ -21,7 +21,7 @@ for all its replicas. With disks of one size that never held, so its shards took
 - A nearly full node no longer asks beforehand. It leaves, and goes back if a shard finds no spare, since that shard's erasures would wait for good.
 - A vote does not pass from a sick node to a disk that etcd would fill.
 
-**Tests.** In `tests/simulation/test_full_disks.py`, from `test_a_nearly_full_node_whose_replicas_would_fill_another_disk_stays_in_its_shards` on,
+**Tests.** In `tests/simulation/availability/test_full_disks.py`, from `test_a_nearly_full_node_whose_replicas_would_fill_another_disk_stays_in_its_shards` on,
 and `test_a_vote_goes_to_a_nearly_full_disk_only_if_a_majority_of_the_nodes_may_need_it`.
 
 **Cost.** If no node has room, a shard stays at two replicas. From five nodes up its writes then stop, and a lost holder is not revoked.
@@ -29,7 +29,7 @@ A nearly full node that tries to leave in vain holds up its shards' erasures for
 
 **Catching up.** A node that held a copy already was taken back with no look at its room. It now refuses if the shard has grown by more than
 it has to spare, and the leader sends the replica to a node with room. The shard's erasures wait for that copy.
-Tests: `tests/simulation/test_catching_up.py`, and on real nodes `test_a_replica_with_no_room_to_catch_up_goes_to_another_node`.
+Tests: `tests/simulation/replication/test_catching_up.py`, and on real nodes `test_a_replica_with_no_room_to_catch_up_goes_to_another_node`.
 
 **With no other node to take it,** as in a cluster of three, it still caught up out of its reserve. That stopped the writes of all the node's
 shards for a minute, after which it left them all. It now stays behind for as long as its shard has enough whole replicas for a write,
@@ -45,7 +45,7 @@ erasure, its node deletes it. That used to happen after half of `evict_after_s`.
 
 **Edits** do not show in the growth, and their earlier versions kept the disk in its reserve until the next sweep, or for good if no file
 was half dead. A sweep now follows at once, and within the reserve it compacts files that are a quarter dead.
-The tests of both are in `tests/simulation/test_catching_up.py`, and on real nodes
+The tests of both are in `tests/simulation/replication/test_catching_up.py`, and on real nodes
 `test_a_replica_of_three_with_no_room_to_catch_up_stops_neither_writes_nor_erasures`.
 
 **One replica that fits nowhere else** kept a nearly full node in all its shards. The leader now moves its other replicas away, one at a

@@ -20,4 +20,4 @@ its replicas. We judged that a larger risk than this bug.
 
 **Fix.** The command that adds a member to a shard carries the size of the copy, so a node that has restarted asks nobody.
 
-**Test.** `test_a_copy_keeps_its_room_though_its_primary_is_silent_after_a_restart` in `tests/simulation/test_room_for_copies.py`.
+**Test.** `test_a_copy_keeps_its_room_though_its_primary_is_silent_after_a_restart` in `tests/simulation/replication/test_room_for_copies.py`.

@@ -11,7 +11,7 @@
   shard, so a repeat adds nothing. It sums them when the last receipt comes, and takes copies only from custodians that signed.
   Receipts carry no counts any more. Those of earlier releases replay as they did.
 - **Tests.** `test_replicas_that_all_restart_between_purge_and_receipt_count_exactly` and
-  `test_a_receipt_that_is_logged_after_its_sender_gave_up_counts_no_copy_twice` in `tests/simulation/test_counts.py`.
+  `test_a_receipt_that_is_logged_after_its_sender_gave_up_counts_no_copy_twice` in `tests/simulation/proof/test_counts.py`.
 - **Cost.** One more proposal for each replica in each pass. While an erasure is open, the ledger holds one row of counts for
   each replica, where it held their sum.
 - **Left.** If all replicas restart before they have counted, the count is still a lower bound, and says so.

@@ -22,7 +22,7 @@ replica counted stubs that it had been sent. A suspected replica now forgets its
 record in every checkpoint while the erasure is open, and does nothing for a whole tenant. Commit 9481f4a kept the ranges
 with every batch; one entry for each change of ranges is enough.
 
-**Tests.** `tests/simulation/test_counts.py`.
+**Tests.** `tests/simulation/proof/test_counts.py`.
 
 **Cost.** One more look-up of each target after the purge, for writes that met the tombstone on their way to a backup.
 `removed` is lower than before after a restart in mid-purge. An erasure that is open across the upgrade goes by the

@@ -19,7 +19,7 @@ they judged the token by the node's own log.
 bundle, reads the entries that it has not read before, and notes the tokens that they revoke (`cluster/bundling/revocations.py`).
 The look begins after the request has arrived, and one look serves all requests that wait. A recovery needs the bundle anyway.
 
-**Tests.** `tests/simulation/test_cut_off_tokens.py`.
+**Tests.** `tests/simulation/access/test_cut_off_tokens.py`.
 
 **Cost.** A node that reaches neither a majority nor the bundle shows no status and no metrics. Its reply says so, its log names
 its problems, and Prometheus reports it as down. Each scrape of a node with no majority costs one read of the bundle.

@@ -15,4 +15,4 @@ as it is. A swept time that may have been cut off from a redaction's ties with i
 up. A row with no key passes, as at any tie. Making that a fault was rejected, since each redacted record would stop a first sweep. If a record's revisions
 are in several units, nothing is converted, and a row that loses only for its unit is a fault and stays.
 
-**Tests.** `test_a_date_is_read_as_a_time_since_1970_or_is_in_doubt`, and `tests/simulation/test_doubtful_rows.py`.
+**Tests.** `test_a_date_is_read_as_a_time_since_1970_or_is_in_doubt`, and `tests/simulation/outside_stores/test_doubtful_rows.py`.

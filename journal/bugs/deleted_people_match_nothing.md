@@ -18,4 +18,4 @@ though its result would get `expired`. It now ends as soon as the job's shard kn
 marker in such a file. An erasure still takes that row, since it goes by the subjects in the file's index, but a preview cannot count it.
 Refusing to reuse such a file would rewrite up to 16 MB for one deletion, in every daily snapshot of a tenant that expires its tickets.
 
-**Tests.** `tests/simulation/test_following.py`, `tests/cli/test_events.py` and `tests/snapshots/test_folders.py`.
+**Tests.** `tests/simulation/writes/test_following.py`, `tests/cli/test_events.py` and `tests/snapshots/test_folders.py`.

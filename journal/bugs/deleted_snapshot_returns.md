@@ -4,4 +4,4 @@
 - **How it showed.** With the hub paused, a snapshot was taken and deleted. The hub woke, and the snapshot was listed again
   under its old id and time, with today's data.
 - **Cause, fix and cost.** The hub's late copy of `TakeSnapshot`, as in [refused_delete_lands](refused_delete_lands.md).
-- **Test.** `test_a_copy_that_the_hub_gets_late_is_not_appended_again` in `tests/simulation/test_proposals.py`.
+- **Test.** `test_a_copy_that_the_hub_gets_late_is_not_appended_again` in `tests/simulation/control_log/test_proposals.py`.

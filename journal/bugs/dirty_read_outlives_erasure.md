@@ -26,7 +26,7 @@ shows what it has kept once the members are compared.
 A job may get such a record: its result is refused in any later term, and in this one is committed after the record.
 A suggestion names no record, so nothing can descend from it.
 
-**Tests.** `tests/simulation/test_dirty_reads.py`: gets and searches, updates and first writes, on the primary and on a backup.
+**Tests.** `tests/simulation/reads/test_dirty_reads.py`: gets and searches, updates and first writes, on the primary and on a backup.
 
 **Cost.** A write with new records takes one more round trip to the members, with no fsync. A write that adds subjects
 stores the record twice and waits for a commit per 64 records, and its tenant's other writes to that shard wait with it.

@@ -11,7 +11,7 @@ stayed.
 whether any reading with a dotless i has records, and is refused if one has and is no target. Lower case is never in doubt.
 
 **Test.** `test_capitals_that_may_be_of_an_address_with_a_dotless_i_are_not_erased_as_another` in
-`tests/simulation/test_spellings.py`.
+`tests/simulation/erasure/test_spellings.py`.
 
 **Cost.** An erasure of an address with a capital `I` waits for one more call to each shard.
 

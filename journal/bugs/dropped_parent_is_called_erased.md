@@ -12,6 +12,6 @@ though nobody was, until the record was written again.
 
 Believing the owner about every dead remote record would need no mark. But an owner that has lost an erased record calls it unknown.
 
-**Test.** `test_a_record_that_a_regrouping_has_dropped_is_an_unknown_parent_until_it_is_written_or_erased`
+**Test.** `test_a_record_that_a_merge_of_partial_replicas_has_dropped_is_an_unknown_parent_until_it_is_written_or_erased`
 
 **Cost.** None.

@@ -9,6 +9,6 @@
   erasures for good in a cluster of three with one node dead.
 - **Fix.** At each start a node reads the first release's part of its log. If it went on with its present key on another disk,
   it asks for its own rotation. The audit trail names the node as the asker.
-- **Test.** `tests/simulation/test_upgrade_pass.py`.
+- **Test.** `tests/simulation/upgrades/test_upgrade_pass.py`.
 - **Cost.** That reading, in steps. Each such node copies its replicas once more, one node at a time.
 - **Since.** This is now part of [the pass at the upgrade](../upgrade-pass.md), and erasures wait for the rotation.

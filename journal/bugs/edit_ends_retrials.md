@@ -10,4 +10,4 @@ record still counted as reviewed.
 
 **Fix.** The primary then forgets all of the record's verdicts, and doubts whatever it finds set aside there, as a new primary does.
 
-**Test.** `test_a_chunk_is_offered_again_though_an_edit_has_changed_its_place` in `tests/simulation/test_retrials.py`.
+**Test.** `test_a_chunk_is_offered_again_though_an_edit_has_changed_its_place` in `tests/simulation/jobs/test_retrials.py`.

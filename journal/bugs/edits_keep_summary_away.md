@@ -17,7 +17,7 @@ Two promises meet here: a result from replaced text is `expired`, and a summary 
 slightly quicker worker would have given, which the manual allows until the next build. To store every such result at once
 was simpler, and would have given up the first promise where it costs nothing to keep.
 
-**Test.** `tests/simulation/test_busy_records.py`.
+**Test.** `tests/simulation/jobs/test_busy_records.py`.
 
 **Cost.** While its records stay in use, such a summary is built again every 20 s or so.
 

@@ -12,6 +12,6 @@ without a source as soon as it had loaded, and the comparison spread that.
 zeroed, short or missing file is damage. And no replica kills at a load: it withholds. The primary kills what still lacks
 a source once every trusted member has been merged, and sends the stubs like any write.
 
-**Tests.** `tests/simulation/test_half_copies.py`, with and without a manifest, and `tests/storage/test_manifest.py`.
+**Tests.** `tests/simulation/replication/test_half_copies.py`, with and without a manifest, and `tests/storage/test_manifest.py`.
 
 **Cost.** None beyond the manifest's.

@@ -5,7 +5,7 @@
 - **Cause.** Three suspects are merged, and a merge of nothing passed for a repair.
 - **Fix.** A node's start tells the log which shards it has no folder of. A shard whose replicas have all come back so is lost, until
   a disk is put back or an operator gives it up, which also loads the snapshot.
-- **Tests.** `tests/simulation/test_emptied_shards.py`.
+- **Tests.** `tests/simulation/replication/test_emptied_shards.py`.
 - **Cost.** Such a shard waits for an operator.
 
 ## When only a shard's folder or its segments are gone

@@ -10,4 +10,4 @@ when a new cluster begins to share one. An empty log says the same. The node kep
 
 **Fix.** Such a lease is taken only once this start of the node is in its log, and only while the cluster has no tenant.
 
-**Test.** `test_a_replaced_node_that_starts_with_an_empty_disk_gets_no_lease` in `tests/simulation/test_leases.py`.
+**Test.** `test_a_replaced_node_that_starts_with_an_empty_disk_gets_no_lease` in `tests/simulation/bundle/test_leases.py`.

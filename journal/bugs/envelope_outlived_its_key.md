@@ -7,4 +7,4 @@ result. A purge dropped the private key from the binder, and the sealer let go o
 quiet shard, the primary could so open her entries long after her certificate, in any place that still had their segments.
 
 **Fix.** The envelope lies with what the sealer remembers of each key, and goes with that, before the purge ends.
-`tests/simulation/test_entry_keys.py` keeps every entry of random histories, and tries each key on them at each certificate.
+`tests/simulation/bundle/test_entry_keys.py` keeps every entry of random histories, and tries each key on them at each certificate.

@@ -9,6 +9,6 @@ The shard took no writes, and its erasures stayed open.
 
 **Fix.** The size leaves out the frames of replaced and dropped items.
 
-**Test.** `test_a_copy_needs_no_room_for_what_has_been_erased` in `tests/simulation/test_full_disks.py`.
+**Test.** `test_a_copy_needs_no_room_for_what_has_been_erased` in `tests/simulation/availability/test_full_disks.py`.
 
 **Cost.** None.

@@ -16,7 +16,7 @@ ticket through which it has every change. While that tenant lives its slice is c
 | Note the ticket only when a tenant is erased | A replica that is down then destroys that slice unread. |
 | Keep the seqnos of all tenants | Every write sends the whole binder. |
 
-**Tests.** tests/simulation/test_unnoticed_old_disks.py.
+**Tests.** tests/simulation/replication/test_unnoticed_old_disks.py.
 
 **Cost.** Each sync writes 32 more bytes to the manifest, which it synced already. So a copy of a disk that is made in the midst of one sync may claim that
 sync's change without having it. Each term costs one more sync on each replica.

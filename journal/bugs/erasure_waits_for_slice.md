@@ -34,5 +34,5 @@ steps every 0.05 s, so one step could follow another with no purge between them.
 **Cost.** An artifact is read from the replica twice, because the listing does not say which keys are artifacts. Each step that saves
 artifacts lists the slice once more, and the first listing is still one step.
 
-**Test.** `tests/simulation/test_saving_in_steps.py`. It replaces a test that made `save` itself sleep for 25 hours, which no design with
+**Test.** `tests/simulation/snapshots/test_saving_in_steps.py`. It replaces a test that made `save` itself sleep for 25 hours, which no design with
 steps could pass. The new one makes each file slow, erases in the same tenant and in another, and restores the snapshot.

@@ -10,7 +10,7 @@ to the log, and took twice as long.
 
 **Fix.** The primary leaves trusted nodes out. To change the list would change how old entries replay.
 
-**Test.** `test_writes_to_a_shard_that_was_empty_when_a_folder_was_lost_add_nothing_to_the_log` in `tests/simulation/test_emptied_shards.py`.
+**Test.** `test_writes_to_a_shard_that_was_empty_when_a_folder_was_lost_add_nothing_to_the_log` in `tests/simulation/replication/test_emptied_shards.py`.
 
 **Cost.** None.
 

@@ -7,5 +7,5 @@
 - **Cause.** A call that was fenced whole did not wait for a commit, so its verdict could be taken back.
 - **Fix.** Every reply waits for the commit.
 - **Test.** `test_a_try_that_was_called_fenced_stays_fenced_though_the_primary_fails` in
-  `tests/simulation/test_late_writes.py`.
+  `tests/simulation/writes/test_late_writes.py`.
 - **Cost.** A fenced try waits for the writes of others that are under way.

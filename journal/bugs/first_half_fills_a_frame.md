@@ -7,6 +7,6 @@
   stored it, and no frame of 128 MiB could carry it to a replica.
 - **Fix.** A frame may have 256 MiB. The API's limits keep a record under 95 MiB, and a draft is no larger than a record.
   Refusing the write was the other choice, but it would have added a limit that a caller cannot work out from the request.
-- **Test.** `tests/simulation/test_whole_writes.py`, with the frame and the limits at a sixty-fourth. The simulated network now refuses
+- **Test.** `tests/simulation/writes/test_whole_writes.py`, with the frame and the limits at a sixty-fourth. The simulated network now refuses
   a call that passes a frame, as the real one does.
 - **Cost.** A peer can make a process hold twice as much for one call.

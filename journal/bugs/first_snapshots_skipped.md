@@ -11,6 +11,6 @@ day.
 the state would have differed between old checkpoints and a replay.
 
 **Test.** `test_snapshots_that_were_deleted_do_not_use_up_the_first_automatic_ones` in
-`tests/simulation/test_snapshot_schedule.py`.
+`tests/simulation/snapshots/test_snapshot_schedule.py`.
 
 **Cost.** None.

@@ -25,7 +25,7 @@ wait that doubles. Otherwise a majority must say that it is stuck, and no voter 
 unchanged, so `models/restart.py` is too. That one always ends is not modelled, only tested for the three cases above.
 With turns of 10 s, two nodes began at once, because a beginning itself takes longer. A turn is now 40 s.
 
-**Tests.** `tests/simulation/test_unaided_recovery.py`, and on real nodes `test_six_of_eleven_nodes_go_on_without_five_voters`.
+**Tests.** `tests/simulation/control_log/test_unaided_recovery.py`, and on real nodes `test_six_of_eleven_nodes_go_on_without_five_voters`.
 
 **Cost.** An outage of five voters that lasts over half a minute now ends in a recovery, though it might have healed. Every node then
 restarts, and on several machines erasures hide at once but are acknowledged only after `bundle_lease_s`. From 11 nodes up, each node

@@ -20,4 +20,4 @@ tenth link:
 The tests' records are consecutive, so either might pass them. But with any holes both still grow by the square, and neither
 saves memory, so we took no new stored form for it.
 
-**Tests:** `tests/simulation/test_inherited_lineage.py`.
+**Tests:** `tests/simulation/lineage/test_inherited_lineage.py`.

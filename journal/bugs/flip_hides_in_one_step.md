@@ -8,5 +8,5 @@
   erased record that leaves, and hides that record out of turn (`Slice.moved_out`).
 - **Weighed.** A member could make the remote records wait for its count. It would then be silent, and hold up every tenant of the shard.
 - **Tests.** `test_a_large_person_who_is_erased_just_before_a_change_of_owner_is_hidden_in_steps`, and
-  `test_replicas_that_give_records_up_before_they_have_hidden_them_count_them_all`, in `tests/simulation/test_large_erasures.py`.
+  `test_replicas_that_give_records_up_before_they_have_hidden_them_count_them_all`, in `tests/simulation/erasure/test_large_erasures.py`.
 - **Cost.** Those heads stay in memory until the count ends, which is before the purge.

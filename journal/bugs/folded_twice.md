@@ -11,6 +11,6 @@ Folding to the end would have changed what stored tombstones match. So `Names.sp
 refuses an address that a second folding would change. A sweep of all letters below U+2200 with each combining mark found
 only an `i` with two dots. A record that an earlier release stored under one is erased by the address without the dots.
 
-**Test.** `test_an_address_that_each_folding_changes_is_refused_in_every_call` in `tests/simulation/test_spellings.py`.
+**Test.** `test_an_address_that_each_folding_changes_is_refused_in_every_call` in `tests/simulation/erasure/test_spellings.py`.
 
 **Cost.** Such an address gets 400.

@@ -12,7 +12,7 @@
   names another person, or met a stub that no longer says (`Counted.shared`). The ledger keeps, for each tenant, the first erasure that
   did, or had no witness in some shard, or came before the upgrade. After it, a person's erasure that counts nothing has `at_least`.
   The reply and the preview ask the ledger too. The lists, `LogBystanders`, and the waits of purges, sweeps and moves are gone.
-- **Tests.** `tests/simulation/test_bystanders.py`. Its tests of the list itself went with the list. There and in `test_old_shards.py`, a
+- **Tests.** `tests/simulation/proof/test_bystanders.py`. Its tests of the list itself went with the list. There and in `test_old_shards.py`, a
   typing error after a shared record's erasure is now expected to be null.
 - **Cost.** Before, a mistyped person was null only after a loss, or past 32,768 listed people. Now it is null in every later erasure of a
   tenant that has erased one shared record or one record by its id, has one inexact count, or had any erasure before the upgrade. For a

@@ -17,7 +17,7 @@ who is erased after her whole tenant.
 the snapshot, nor a shard that is given up. Commit 9481f4a read an erased tenant's files at a start to count them, which
 mends only the second, and keeps the bytes longer. Neither makes zero trustworthy.
 
-**Tests.** `tests/simulation/test_counts.py`.
+**Tests.** `tests/simulation/proof/test_counts.py`.
 
 **Cost.** A count is marked as a lower bound whenever all of a shard's replicas restart before they sign, even if it is
 right. An earlier release's `efface verify` rejects a certificate with the new field. Entries of earlier formats never

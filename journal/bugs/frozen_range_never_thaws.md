@@ -13,7 +13,7 @@ later subject. So it fails when the target is away, and adds a state. A range is
 **Fix.** Before the freeze the mover sends the copy's own call with no records, so both ask the same. Once frozen, the range may
 use the reserve, as a replica that catches up does. A target that refuses no longer holds up moves to other shards.
 
-**Tests.** The first two in `tests/simulation/test_ended_waits.py`.
+**Tests.** The first two in `tests/simulation/restores/test_ended_waits.py`.
 
 **Cost.** One range of about 16,000 chunks may come out of the reserve. If that is gone too, the range waits until the node has
 left the shard.

@@ -10,7 +10,7 @@ Found by a tester (a model), with `full_bundle_never_clears`, in [the copies of 
 second's writes can pass a very small reserve. Writes still wait until the operator gives more room.
 At first status stayed healthy meanwhile. Each primary now posts the problem `bundle_full`.
 
-**Test.** `test_carbons_leave_the_room_that_erasures_need`.
+**Test.** `test_write_backups_leave_the_room_that_erasures_need`.
 
 **Cost.** One look at the free space each second for each shard, from seven nodes up.
 

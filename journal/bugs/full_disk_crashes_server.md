@@ -12,5 +12,5 @@
   match the ledger's open transaction; and any failure of the log, replication, heartbeats, the keeper or the key's lease.
 - **Not chosen.** Making `disk_full` and `moved` subclasses of `Unavailable`. The request path takes an `Unavailable` to mean
   "it may have happened, try another replica or wait for a new term", and both mean "nothing happened, and no other would answer".
-- **Tests.** `tests/simulation/test_duties.py`.
+- **Tests.** `tests/simulation/availability/test_duties.py`.
 - **Cost.** None measured. A failed duty rests for 1 to 30 s.

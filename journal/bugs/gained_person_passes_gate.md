@@ -33,4 +33,4 @@ they are erased was the first idea, but would let a `read` token ask that of any
 
 **What is left.** [Nothing can help](../limits.md#a-row-that-has-gained-a-person-passes-the-gate) a reader that sends only keys, where no trigger sees the write.
 
-**Tests.** `tests/simulation/test_named_rows.py`, and `test_a_marking_trigger_that_a_rename_has_outdated_marks_every_update_until_it_is_renewed`.
+**Tests.** `tests/simulation/outside_stores/test_named_rows.py`, and `test_a_marking_trigger_that_a_rename_has_outdated_marks_every_update_until_it_is_renewed`.

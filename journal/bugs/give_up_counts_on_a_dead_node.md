@@ -12,4 +12,4 @@
 
 **A node that dies during the refill.** The shard used to stay `lost` until that node returned, since going on unasked would have discarded its
 copy. After 10 s the cluster now begins the refill again without it, and notes that its copy is to be merged on its return.
-`tests/simulation/test_refill_faults.py` has both cases.
+`tests/simulation/restores/test_reload_faults.py` has both cases.

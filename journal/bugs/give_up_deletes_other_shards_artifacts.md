@@ -16,6 +16,6 @@ the artifacts of its own shard, and would have left the deleted text in those th
 At first an artifact that was rebuilt from its other parents never got the record back, since the marker was forgotten, or
 its record took a new number. Such a marker now keeps its number, and stays while any artifact awaits a record.
 
-**Test.** `tests/simulation/test_lost_revivals.py`.
+**Test.** `tests/simulation/restores/test_lost_revivals.py`.
 
 **Cost.** A write of a deleted record waits for the bundle. The details of records and remote records have one more field.

@@ -20,7 +20,7 @@ were gone, though the snapshot held each of them.
 only `TakeMoved`. The leader reads each slice that owned any of the shard's slots in the snapshot. The records pass the door,
 which gives them the subjects that the log has for them. The snapshot's watermark says which the nightly job has taken.
 
-**Tests.** `tests/simulation/test_given_up_moves.py`: one and two sources, subjects gained and erased meanwhile, and a restart
+**Tests.** `tests/simulation/spreading/test_given_up_moves.py`: one and two sources, subjects gained and erased meanwhile, and a restart
 of every node between the two steps.
 
 **Cost.** The shard stays shut, for all its tenants, while those slices are read. Each holds up its own shard's erasures in

@@ -9,6 +9,6 @@
   After each loss it goes through all records once, also those that came summarised. A second mark in the slice says for which loss
   it has done so. Records that move after a loss come as not summarised, so a give-up no longer reads watermarks from the snapshot.
   This also covers restores and merges of damaged replicas. A rebuild changes no item.
-- **Test.** `test_each_record_ends_in_one_nightly_summary_after_a_give_up` in `tests/simulation/test_after_give_ups.py`.
+- **Test.** `test_each_record_ends_in_one_nightly_summary_after_a_give_up` in `tests/simulation/restores/test_after_give_ups.py`.
 - **Cost.** In a cluster that has had a loss, one more call for each 200 new records. The first night after a loss makes one for
   each 200 of all records.

@@ -10,6 +10,6 @@ learned which tenants had lost writes.
 **Fix.** The state keeps each shard's latest giving up, with the call's `request_id`. A try with that id gets the first
 one's reply, and gives nothing up again. The refusal of a new call names the earlier loss and the shard's tenants.
 
-**Tests.** `tests/simulation/test_giving_up.py`.
+**Tests.** `tests/simulation/restores/test_giving_up.py`.
 
 **Cost.** One more field in the request, in `GiveUp` and in a checkpoint.

@@ -23,7 +23,7 @@ Asking at each term's start would need no watermark, but would read every remote
 A third tester found that a record which had moved since the snapshot lost the version of its last edit as it became a remote record, so
 the pass skipped it. The mover and the refill now make that body with one function.
 
-**Tests.** `tests/simulation/test_lost_edits.py`.
+**Tests.** `tests/simulation/lineage/test_lost_edits.py`.
 
 **Cost.** One reading of the first shard's records, in each tenant with recipes, after a restore or a give-up. A summary may be rebuilt once without need, if a
 parent was edited before its build and has only gained replies since.

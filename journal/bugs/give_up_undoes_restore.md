@@ -8,6 +8,6 @@
 - **Fix.** The cluster state lists the snapshots that a restore has rolled back, and each snapshot keeps that list as it was. So
   restoring one of them makes it count again. A give-up takes a listed one only if there is no other. Damage to the one that it
   would take leads to a new snapshot.
-- **Tests.** The first two in `tests/simulation/test_after_give_ups.py`.
+- **Tests.** The first two in `tests/simulation/restores/test_after_give_ups.py`.
 - **Cost.** Two fields in the state. A node whose checkpoint is from an earlier release knows nothing of the restores before it.
 - **Not changed.** `efface restore` without `--snapshot` takes the newest, as the manual says. It is the way back from a wrong choice.

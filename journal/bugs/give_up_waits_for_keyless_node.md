@@ -13,6 +13,6 @@ nodes are left, it is refused. The others make the shard whole, and those nodes 
 
 Letting them revoke themselves first would destroy the key to disks that the operator may still put back.
 
-**Test.** `tests/simulation/test_keyless_nodes.py`
+**Test.** `tests/simulation/proof/test_keyless_nodes.py`
 
 **Cost.** Such a give-up may take two seconds longer.

@@ -13,6 +13,6 @@ new version, and a late `LogSubjects` named a subject that the refilled record l
 every entry up to the tip, and its compare-and-swap fails otherwise, so the check is exact. It covers every command that a primary
 proposes about its items. Logging the command and voiding it afterwards was rejected: five readers of the log would each have to skip it.
 
-**Test.** `tests/simulation/test_deposed_primaries.py`
+**Test.** `tests/simulation/replication/test_deposed_primaries.py`
 
 **Cost.** One more field in two calls between nodes. A write whose primary is deposed midway is finished by the next primary.

@@ -16,8 +16,8 @@
   - `server/http/piecemeal.py` decodes a long batch in parts.
 - **Weighed.** Parts by effort at the serving process alone: it cannot know that a small update stands for a large record.
   A faster parser would have moved the bound and not made one.
-- **Tests.** `tests/simulation/test_heavy_writes.py` and `tests/http/test_piecemeal.py`.
-  `tests/simulation/test_writes_at_the_limits.py` has the full size, and charges virtual time for parsing. It replaced tests on
+- **Tests.** `tests/simulation/writes/test_heavy_writes.py` and `tests/http/test_piecemeal.py`.
+  `tests/simulation/writes/test_writes_at_the_limits.py` has the full size, and charges virtual time for parsing. It replaced tests on
   real nodes, whose limits in seconds hold only with three free cores.
 - **Cost.** A heavy batch waits for a commit after each half second of parsing. A dead member is dropped up to 4 s later
   during one. An update of text that is not ASCII, or with much `meta`, shares its step with fewer others.

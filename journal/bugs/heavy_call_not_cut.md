@@ -8,6 +8,6 @@
 - **Fix.** A reply lists the seqnos that the call has given. The next part carries those and the fenced keys (`calls.Earlier`), so
   the fence judges it as the rest of one call. A call now ends wherever its time is up.
 - **Weighed.** Giving the next part the reply's `seen`: it would then land over another client's write that came between.
-- **Tests.** In `tests/simulation/test_heavy_writes.py`: `test_a_heavy_batch_that_repeats_an_id_goes_in_short_calls`, and the
+- **Tests.** In `tests/simulation/writes/test_heavy_writes.py`: `test_a_heavy_batch_that_repeats_an_id_goes_in_short_calls`, and the
   three after it. On three real nodes the two batches are now stored at the first try, in 30 and 48 s.
 - **Cost.** A reply has up to nine bytes more for each write.

@@ -10,6 +10,6 @@
 filter. Otherwise the search is made again without the cache, and after four tries the reply is `partial`. Comparing
 versions would have needed them in every hit, and would have repeated searches for changes that do not matter.
 
-**Test.** `tests/simulation/test_hit_meta.py`.
+**Test.** `tests/simulation/reads/test_hit_meta.py`.
 
 **Cost.** A checksum for each chunk of each hit's record.

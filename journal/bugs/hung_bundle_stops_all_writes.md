@@ -12,6 +12,6 @@ records.
 back at once would have let in every write that adds a subject, and taking it again would have let a crowd of them starve the
 rest.
 
-**Test.** `tests/simulation/test_held_turns.py`.
+**Test.** `tests/simulation/availability/test_held_turns.py`.
 
 **Cost.** When the bundle returns, all that waited go on at once, as far as the replicas keep up.

@@ -12,6 +12,6 @@ the step fails as it would on an error, and the role passes on.
 
 **Not chosen.** Sending the pulse there too. A target that hangs for every node would then have passed the role round for ever.
 
-**Test.** `tests/simulation/test_hung_moves.py`.
+**Test.** `tests/simulation/snapshots/test_hung_moves.py`.
 
 **Cost.** A move fails if a small write to its target takes over 20 s while the keys are being copied.

@@ -16,7 +16,7 @@ one fails, is named as slow, or answers no probe. If no call brings an answer, i
 | Only later pages are pinned, or exact | The first page looks like any other search, and must fit them |
 | Every hybrid search is exact | It would scan the whole tenant |
 
-**Test.** `tests/simulation/test_hybrid_pages.py`.
+**Test.** `tests/simulation/reads/test_hybrid_pages.py`.
 
 **Cost.** Two hybrid searches in three take a hop, are not cached, and are not hedged early. A frozen node holds the first of
 them for 0.3 s, and one that answers probes but no searches for up to 2 s. Other searches are as before.

@@ -14,7 +14,7 @@
   chain takes 23 MB.
 - **A wrong guess:** that memory was also behind the 503. With the blocks alone, all three tries still failed.
 - **Tests.** The three on large sets, chains and roll-ups in `tests/lineage/test_ancestry.py`, and
-  `tests/simulation/test_inherited_lineage.py`.
+  `tests/simulation/lineage/test_inherited_lineage.py`.
 - **Cost.** An erasure looks at each distinct block of the spans that it touches. A block has about 450 bytes of overhead, so a
   large set that is thinly spread and shares nothing takes more than before: by count, 8 bytes a source for 10,000 among 4 million.
 - **Left then.** [The disk](flattened_lineage.md), which citations have mended since. The blocks now serve the flattened sets of earlier releases.

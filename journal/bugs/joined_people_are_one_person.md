@@ -14,4 +14,4 @@ would have held up a tenant's erasures after the upgrade.
 
 **Cost.** Reading a row took 3 µs, and 13 to 22 with the rules. With a short cut for the commonest ids it takes 7 to 8. Each is the best of five runs on a busy machine.
 
-**Tests.** `tests/simulation/test_doubtful_rows.py`, and `test_joined_people_stop_the_sweep_until_their_separator_is_given` for each store.
+**Tests.** `tests/simulation/outside_stores/test_doubtful_rows.py`, and `test_joined_people_stop_the_sweep_until_their_separator_is_given` for each store.

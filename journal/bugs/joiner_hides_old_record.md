@@ -12,7 +12,7 @@ is being copied lacks old ones too.
 **Fix.** A change names the records that the primary did not have, and a member holds back just those. That also covers
 the opposite mistake: a member that still had a lost write of the same id showed the new record before its commit.
 
-**Tests.** `test_a_returning_replica_holds_back_only_the_new_record_of_a_batch` in `tests/simulation/test_dirty_reads.py`;
+**Tests.** `test_a_returning_replica_holds_back_only_the_new_record_of_a_batch` in `tests/simulation/reads/test_dirty_reads.py`;
 the opposite mistake in `tests/engine/test_door.py`.
 
 **Cost.** A change carries the key of each new record once more.

@@ -18,7 +18,7 @@ lagging node's queue, and was appended once that node had caught up. It could ad
 caller has to count towards the majority. It counts last: after the others have had 0.2 s, and after a look at the bundle unless the node
 has had one in the last ten seconds. A forwarded proposal remembers its sender, which is checked in the step that takes the log's tip.
 
-**Tests.** The tests of missed removals in `tests/simulation/test_removals.py`.
+**Tests.** The tests of missed removals in `tests/simulation/control_log/test_removals.py`.
 
 **Cost.** One more round trip before a peer gets entries or a share, at most once in two seconds. A first version asked anew for each
 caller, and 60 nodes that started at once were not ready in time. A node that reaches

@@ -28,7 +28,7 @@ That fix also ends three other finds of this tester, in which a merge of damaged
 takes effect, since it may hold the only copy of the record. The erasure completed on the earlier receipts of the two replicas that
 were away. Such a regrouping, and a `give-up` that keeps copies, now void the shard's receipts, so they sign again or are revoked.
 
-**Tests.** `tests/simulation/test_late_merges.py`.
+**Tests.** `tests/simulation/replication/test_late_merges.py`.
 
 **Cost.** A write that adds a subject to a record with a write under way waits for one more commit.
 

@@ -16,6 +16,6 @@ all records that follows a reload reads the whole tenant, and late merges follow
 **Fix.** The merge stores a watermark with the lowest seqno that it took, in the same change. The next report checks the records and
 artifacts from that seqno on, and clears it. Any primary can go on from the watermark.
 
-**Tests.** The last two of `tests/simulation/test_late_merges.py`.
+**Tests.** The last two of `tests/simulation/replication/test_late_merges.py`.
 
 **Cost.** One pass over the slice's catalog after a merge that brought something. It reads only the items that have changed since.

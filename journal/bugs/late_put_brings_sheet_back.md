@@ -10,6 +10,6 @@ with her record's.
 **Fix.** Each sheet has a random key that only [the binder](../facts.md#the-binder) holds, so one that comes back opens for nobody.
 The binder is replaced by compare-and-swap, and a primary writes it before its first purge, so no late write of it lands.
 
-**Tests.** `tests/simulation/test_lost_facts.py`.
+**Tests.** `tests/simulation/bundle/test_lost_recovery_records.py`.
 
 **Cost.** A write of the binder as each term begins.

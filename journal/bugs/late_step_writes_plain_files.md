@@ -18,7 +18,7 @@ replica is still a holder. So either the purge finds the reservation and buries 
 
 **A wrong try.** Asking every task for a holder stopped a restore, whose first thinning runs on the leader with no replica.
 
-**Tests.** `tests/simulation/test_late_snapshot_tasks.py`. The schedule runs as before up to the failure, and passes with only this change.
+**Tests.** `tests/simulation/snapshots/test_late_snapshot_tasks.py`. The schedule runs as before up to the failure, and passes with only this change.
 
 **Cost.** With `encrypt=false` in a bucket, one question to the log for each file. A reservation that is refused its text may still
 make one verification fail and be repeated.

@@ -14,7 +14,7 @@ acknowledged write too. It may still create, repeat, add subjects, and change wh
 `"seen": "*"` asks for the old behaviour. The refusal is an item's status and no HTTP error, since other items of the
 batch may have been stored on other shards, and an error says that nothing changed.
 
-**Test.** `tests/simulation/test_blind_writes.py`.
+**Test.** `tests/simulation/writes/test_blind_writes.py`.
 
 **Cost.** Programs that overwrite over plain HTTP must add one field. The Python client, and so the importer and the
 commands, always sent `seen`. The stream and the console write no items. No stored format changes.

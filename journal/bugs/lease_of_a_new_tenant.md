@@ -12,4 +12,4 @@ primary leases whatever it has when it is asked.
 fail, and a leased job that never reaches its worker counts as failed. The calls that hand a job back need no change, since a tenant
 is announced to the witnesses before its first record is stored.
 
-**Test.** `tests/simulation/test_lagging_lease.py`
+**Test.** `tests/simulation/jobs/test_lagging_lease.py`

@@ -12,6 +12,6 @@ The list and its tests are gone: [the ledger now decides](found_from_the_log.md)
 - **Fix.** No snapshot takes the list. A slice is filled from one only after a loss, and then
   [no erasure of its tenant says `found: false`](lost_record_not_found.md), so the list would change nothing in a certificate.
 - **Tests.** `test_a_snapshot_does_not_list_an_erased_person_again` and `test_no_snapshot_holds_the_list` in
-  `tests/simulation/test_bystanders.py`. They replace an assertion that a restore brings the list back.
+  `tests/simulation/proof/test_bystanders.py`. They replace an assertion that a restore brings the list back.
 - **Cost.** After a restore, the first reply to such a person's erasure has `found: null`, like its status, where it had `true`.
 - **Later.** [Old data folders](old_folders_list_again.md) brought their list back too.

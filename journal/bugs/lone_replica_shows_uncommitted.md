@@ -19,7 +19,7 @@ also save such a record.
 been given what it holds. A snapshot waits for a new record's commit, and does not leave it out, since artifacts and the
 watermark rely on it.
 
-**Tests.** `tests/simulation/test_uncommitted_records.py`.
+**Tests.** `tests/simulation/restores/test_uncommitted_records.py`.
 
 **Cost.** A replica that starts with both others down answers once a spare has copied it, and its shard's searches are `partial`
 until then. With one other down it answers after that one is dropped, which takes 2 s. A replica that stays up answers as before.

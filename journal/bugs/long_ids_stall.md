@@ -6,5 +6,5 @@
   so up to 128,000 ids, were still checked and folded in one step.
 - **Fix.** Steps are cut by subjects, phrases, keys and text, and a record's ids are taken 128 at a time. The script's ids
   also fall under the [limit on growth](one_record_stalls_all_replicas.md).
-- **Tests.** `test_no_step_checks_all_the_subjects_of_a_batch` in `tests/simulation/test_heavy_writes.py`, and
+- **Tests.** `test_no_step_checks_all_the_subjects_of_a_batch` in `tests/simulation/writes/test_heavy_writes.py`, and
   `tests/cluster/test_heavy_batches.py`.

@@ -12,7 +12,7 @@ no bound. Erasures and the queue of long searches both wait for the search that 
 one's address. A long search begins at most twice in a turn. It then goes back to the queue, passes the gate again, and gets 429
 once its patience has run out. Making the writer wait for it was rejected, since a purge must not depend on a reader.
 
-**Tests.** In tests/simulation/test_long_searches.py: `test_a_long_search_does_not_start_again_because_another_tenants_slice_closes`,
+**Tests.** In tests/simulation/reads/test_long_searches.py: `test_a_long_search_does_not_start_again_because_another_tenants_slice_closes`,
 `test_an_interrupted_search_is_whole_in_a_later_turn` and `test_a_search_that_is_always_interrupted_is_refused_and_holds_up_nobody`.
 
 **Cost.** A search of over 200 ms, in a tenant that purges without pause, gets 429 after 5 s where it used to wait.

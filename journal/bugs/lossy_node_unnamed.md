@@ -7,5 +7,5 @@
 - **Fix.** While the kernel resends over 3% of the node's packets, only the length of both ends' stalls is taken off a trip, and the test lasts up to 0.8 s.
   The first alone left one wrong run in 16 of each kind. With both, all 16 were right, with a loss on none, one and all.
   Of nine crowded real nodes, the lossy one was named after 5 s, and no other.
-- **Test.** `test_only_a_lone_lossy_node_is_named_while_all_nodes_keep_stalling` in `tests/simulation/test_slow_nodes.py`.
+- **Test.** `test_only_a_lone_lossy_node_is_named_while_all_nodes_keep_stalling` in `tests/simulation/availability/test_slow_nodes.py`.
 - **Cost.** None on a link that loses nothing.

@@ -1,6 +1,6 @@
 # A take-over called the real bundle a copy
 
-**Found by** a developer (a model), when other changes shifted the timing of `tests/simulation/test_replaced_clusters.py`.
+**Found by** a developer (a model), when other changes shifted the timing of `tests/simulation/bundle/test_replaced_clusters.py`.
 
 **How it showed.** The old cluster could no longer write to its bundle. `efface restore --take-over` was refused, saying that
 the bundle is a copy.

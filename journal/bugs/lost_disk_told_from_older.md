@@ -19,7 +19,7 @@ heard from the one before. The state keeps the first of those until the replica 
 no lower, and has not leapt as a replacement's does.
 
 **Tests.** `test_only_the_disks_that_were_lost_end_the_loss_whichever_came_between`, and
-`test_an_old_disk_tells_the_stamp_that_it_came_with_and_that_of_the_lost_one`.
+`test_an_old_disk_tells_the_rollback_counter_that_it_came_with_and_that_of_the_lost_one`.
 
 **Cost.** Two numbers in each start's entry, and in the node's notes.
 

@@ -15,6 +15,6 @@ the file goes at once. So whenever a purge waits, the snapshot is marked as dama
 loss of no items would also have begun a repair, but would have called a snapshot damaged that restores whole.
 
 **Test.** `test_a_lost_file_of_which_the_newest_snapshot_shows_only_erased_rows_holds_up_no_erasure` in
-`tests/simulation/test_damaged_archive.py`.
+`tests/simulation/snapshots/test_damaged_archive.py`.
 
 **Cost.** The purged heads in that file are given up without a new snapshot. A restore already did without them.

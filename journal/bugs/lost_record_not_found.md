@@ -7,7 +7,7 @@
 - **Fix.** The ledger lists the tenants of a shard that is given up or merged from damaged replicas, and all tenants at a restore.
   A later erasure of theirs that counts nothing has `at_least`, and `found` is null. One that counts something is as before.
   Only entries of format 3 add to the list, so earlier certificates keep their hashes.
-- **Test.** `test_a_person_whose_record_was_lost_is_not_reported_as_unknown` in `tests/simulation/test_after_give_ups.py`.
+- **Test.** `test_a_person_whose_record_was_lost_is_not_reported_as_unknown` in `tests/simulation/restores/test_after_give_ups.py`.
 - **Cost.** Those tenants' erasures never again report a typing error. A preview still says what is stored now.
 - **Left.** Losses under an earlier release, and a tenant whose very first write was lost with the cluster, before the bundle knew of it.
   Both were [fixed](young_tenant_lost_not_found.md) [later](trusted_start_not_found.md).

@@ -15,7 +15,7 @@ format.
 
 A cluster that was founded by a release which logged no subjects waits until [the pass at the upgrade](../upgrade-pass.md) has read that shard.
 
-**Test.** `tests/simulation/test_lost_shard_neighbours.py`.
+**Test.** `tests/simulation/restores/test_lost_shard_neighbours.py`.
 
 **Cost.** In that state, a subject whose write got 503 counts as added, so its erasure takes the record's row from the
 snapshots.

@@ -17,7 +17,7 @@ while it is heard.
 So the wait could be cut short only by a lease of under a minute whatever the setting, and every longer partition would
 end with all indexes being loaded again.
 
-**Tests.** `tests/simulation/test_eviction.py`.
+**Tests.** `tests/simulation/proof/test_eviction.py`.
 
 **Cost.** Lowering the setting no longer hastens the revocation of a node that is away already; `efface cluster remove`
 does. Each node logs one entry after a lowering.

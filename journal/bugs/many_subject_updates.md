@@ -8,6 +8,6 @@
   the stored records that it replaces.
 - **Weighed.** One update to a step is bounded too, but would have taken five minutes.
 - **Tests.** `test_many_updates_of_records_with_many_subjects_cost_little_more_than_one` in
-  `tests/simulation/test_heavy_writes.py`, with those of the steps.
+  `tests/simulation/writes/test_heavy_writes.py`, with those of the steps.
   The test on real nodes passed too. It was replaced by these, since its limits in seconds hold only with three free cores.
 - **Cost.** Records of one batch get their numbers in the order in which each id first appears, as new ones always did.

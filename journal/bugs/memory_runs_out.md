@@ -14,7 +14,7 @@ memory itself, and a shard refuses only if half of its members are short. Whatev
 cache, swap, and figures that cannot be read.
 
 **Tests.** `test_writes_are_refused_before_a_store_runs_out_of_memory` limits a real store's address space.
-tests/simulation/test_full_memory.py has the rule for members. The figures of machines and control groups are tested on
+tests/simulation/availability/test_full_memory.py has the rule for members. The figures of machines and control groups are tested on
 copies of the kernel's files (tests/node/test_resources.py), and no real one was filled.
 
 **Cost.** The last 5% of the memory takes no writes. Each store reads a few of the kernel's files four times a second. A

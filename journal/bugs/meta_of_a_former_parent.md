@@ -8,6 +8,6 @@
   It follows only the citations that have changed, and stops at a parent that has itself kept all its records, so a chain with `meta` stays linear.
 - **Weighed.** Dropping `meta` at such a build is simpler, but every deletion would then take summaries out of their filters. Citing the earlier lineage
   cannot work, since one erasure in it would kill the artifact for good.
-- **Tests.** `tests/simulation/test_former_parents.py`.
+- **Tests.** `tests/simulation/lineage/test_former_parents.py`.
 - **Cost.** Until the artifact is posted anew, a former parent's erasure rebuilds it, and that record's marker stays. A build with `meta` reads, in one step, each
   ancestor without `meta` whose lineage has changed or is no longer cited.

@@ -12,4 +12,4 @@ reads again until the list stays the same. Only a later mark stands for an earli
 **Not chosen.** Answering "cannot tell" after any missed change is simpler. But two nodes of three that restart ask this before they give each
 other key shares, and would wait for the third.
 
-**Tests.** `tests/simulation/test_mirrors.py`.
+**Tests.** `tests/simulation/bundle/test_mirrors.py`.

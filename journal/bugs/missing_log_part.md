@@ -14,7 +14,7 @@ Found by the test that damages each kind of object in turn.
 
 ## What else that test showed
 
-`tests/simulation/test_damaged_archive.py` and `tests/cluster/test_damaged_folders.py` flip a bit in, zero a block of, empty and
+`tests/simulation/snapshots/test_damaged_archive.py` and `tests/cluster/test_damaged_folders.py` flip a bit in, zero a block of, empty and
 delete each kind of file. Nothing wrong was believed.
 
 - A deleted `tail` or marker looks like an empty mount point, so it is not written again. The cluster says that it is missing.

@@ -10,6 +10,6 @@ as `verified`, and the text was still in that file.
 **Fix.** A move is refused while the verifier would wait for such a file. If one turns up during the move, clearing waits
 until it is removed.
 
-**Test.** tests/simulation/test_left_places.py.
+**Test.** tests/simulation/snapshots/test_left_places.py.
 
 **Cost.** Two more listings of the old place.

@@ -10,10 +10,10 @@
 its own sheet if the switch is over. It must not do so earlier: another member may have saved that same sheet, which the move
 has yet to copy. Until the gate is open again, it looks first.
 
-**Test.** `test_a_sheet_that_lands_late_does_not_stay_in_the_bucket_that_a_move_has_left`.
+**Test.** `test_a_recovery_segment_that_lands_late_does_not_stay_in_the_bucket_that_a_move_has_left`.
 
 **Cost.** One more listing in a move, and an entry of the log for each write that meets the closed gate.
 
 **A PUT whose sender has died or given it up** still stayed. The snapshots' leader now lists each bucket that the bundle has left every
 ten seconds for an hour, and deletes the sheets there if the tail is this cluster's and says that it has moved
-(`snapshots/move/late_sheets.py`, `tests/simulation/test_late_sheets.py`). So such a sheet lies there for about ten seconds.
+(`snapshots/move/late_recovery_segments.py`, `tests/simulation/bundle/test_late_recovery_segments.py`). So such a sheet lies there for about ten seconds.

@@ -24,4 +24,4 @@ The ten minutes first began again whenever a part of a record was done, which co
 **Cost.** For each bad input, one more lease of sound jobs may fail and be offered again. A sound input that a broken worker wins for ten
 minutes lacks its vector for ten more.
 
-**Test.** `tests/simulation/test_nameless_workers.py`.
+**Test.** `tests/simulation/jobs/test_nameless_workers.py`.

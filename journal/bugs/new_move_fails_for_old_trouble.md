@@ -8,6 +8,6 @@ Found by a developer (a model), while writing a test. It had no script.
 
 **Fix.** The failure must be of the same work.
 
-**Tests.** `tests/simulation/test_restored_places.py`.
+**Tests.** `tests/simulation/restores/test_restored_places.py`.
 
 **Cost.** None.

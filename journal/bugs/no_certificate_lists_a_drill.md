@@ -15,7 +15,7 @@ its receipt. So either the drill lacks the person, or her certificate lists it. 
 | A new command and call | It is more to learn and to guard, for a rare step. |
 | The operator makes a second empty file | Chosen. The command and the status print its path. |
 
-**Tests,** in the patch. `tests/simulation/test_what_proofs_say.py`, and `test_a_drill_never_speaks_for_the_cluster` on real nodes.
+**Tests,** in the patch. `tests/simulation/proof/test_what_proofs_say.py`, and `test_a_drill_never_speaks_for_the_cluster` on real nodes.
 
 **Cost.** A drill needs the right to write to the bundle, and reads the log twice. Each receipt of the snapshots takes one more listing.
 

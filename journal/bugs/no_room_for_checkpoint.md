@@ -22,4 +22,4 @@ simulated quota, and not on NFS.
 **Left.** A folder on the machine's own disk has no ballast, since every small cluster would pay for it, and such a disk tells its room. Under a user's quota it does
 not, and if it has no copies to give up, it waits for room.
 
-**Tests.** `tests/simulation/test_full_places.py`, `tests/bundle/test_recovery_log.py`.
+**Tests.** `tests/simulation/snapshots/test_full_places.py`, `tests/bundle/test_recovery_log.py`.

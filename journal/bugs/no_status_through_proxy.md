@@ -10,6 +10,6 @@ got "this node is starting". Plain HTTP through the same proxy worked.
 **Fix.** Such a node adds the joins in the recovery bundle to the members in its own log. It already reads the bundle to judge the token of those calls.
 Its own log alone would have let a stranger on a newer node's port pass for a proxy.
 
-**Tests.** `tests/simulation/test_node_proofs.py`.
+**Tests.** `tests/simulation/access/test_node_proofs.py`.
 
 **Cost.** One look at the bundle for each new connection through a proxy, until the node's start is logged.

@@ -7,5 +7,5 @@
 - **Fix.** The primary tells a fenced try whether it may have landed before, and the node then stops: [the
   design](../writes-land-once.md).
 - **Test.** `test_a_write_that_was_stored_as_its_term_ended_is_not_stored_again_over_later_ones` in
-  `tests/simulation/test_late_writes.py`.
+  `tests/simulation/writes/test_late_writes.py`.
 - **Cost.** In the design.

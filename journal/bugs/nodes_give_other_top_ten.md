@@ -11,6 +11,6 @@ rarer sent none of the true best.
 statistics. If that reaches the last hit that counts, it searches again, and every node scores by those statistics. Asking
 for the statistics first would cost every such search two rounds.
 
-**Test.** `test_every_node_gives_the_best_matches_of_the_whole_tenant` in `tests/simulation/test_spread_search.py`.
+**Test.** `test_every_node_gives_the_best_matches_of_the_whole_tenant` in `tests/simulation/reads/test_spread_search.py`.
 
 **Cost.** A search of words over several nodes takes a second round where many hits tie, or the shards differ much.

@@ -17,6 +17,6 @@ has a gap, as a lost one does: a new primary saves the facts again, a give-up wa
 | Write two whole binders side by side | It saves the wait, but doubles the bytes, and a new primary would have to fence both. It was not built. |
 | Write the count after the reply | The last write before a crash would stay uncovered. |
 
-**Tests.** tests/simulation/test_old_binders.py.
+**Tests.** tests/simulation/bundle/test_old_recovery_manifests.py.
 
 **Cost.** A write that leaves a fact or a carbon waits for one more small write to the bundle. That was not timed.

@@ -15,7 +15,7 @@ its saved text, since nothing shows that the source is alive.
 
 **Wrong guess.** That these steps could alternate with the snapshot's. One long step of the snapshot held up all but the first.
 
-**Tests.** `tests/simulation/test_older_heads.py`.
+**Tests.** `tests/simulation/bundle/test_older_heads.py`.
 
 **Cost.** Each shard's snapshot waits for its purge, for up to 300 s a step. A new leader begins the purge again.
 

@@ -18,7 +18,7 @@ that mark, so that a second try does not lose it.
 | Compare the times of 0.2.0's other objects with its log | `rsync` and `aws s3 sync` put back only what has changed. |
 | Write the note within each swap of the tail | Every erasure would wait for a third write in a row. The two notes are written side by side. |
 
-**Tests.** `tests/simulation/test_doubted_restores.py`. `test_a_clone_of_the_blocks_at_the_originals_mount_point_cannot_be_told_from_it` pins what stays.
+**Tests.** `tests/simulation/proof/test_doubted_restores.py`. `test_a_clone_of_the_blocks_at_the_originals_mount_point_cannot_be_told_from_it` pins what stays.
 
 **Cost.** One more small write to the bundle whenever its log grows. In a cluster with no snapshots, an erasure's reply waits for that write. After any restore of a
 cluster that 0.2.0 last ran, certificates list `the cluster before its restore`, and no case counts as whole.

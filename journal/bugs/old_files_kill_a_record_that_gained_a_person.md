@@ -9,8 +9,8 @@ from before the gain, and was given up again. The record and its summary were go
 door had only added the subject. The stub had the snapshot's seqno, so the refill did not replace it.
 
 **Fix.** A load refuses only what the door has purged. If it met a record that lacks a logged subject, the replica neither answers nor
-signs until `shard/regaining.py` has given that back, as after a trusted start.
+signs until `shard/restore_subjects.py` has given that back, as after a trusted start.
 
-**Test.** `tests/simulation/test_files_before_a_give_up.py`
+**Test.** `tests/simulation/restores/test_files_before_a_give_up.py`
 
 **Cost.** One more pass over the heads of a slice that was loaded from such files.

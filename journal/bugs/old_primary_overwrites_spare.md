@@ -25,4 +25,4 @@ former primary now takes effect if that node is being filled at the start, as a 
 still left out if it had joined with no spare and was dropped again. [A later change](../last-copies.md) ended the second gap, and the first
 for a write that adds a subject.
 
-**Tests.** `tests/simulation/test_spares_and_old_disks.py`, `tests/simulation/test_unfilled_holders.py`
+**Tests.** `tests/simulation/replication/test_spares_and_old_disks.py`, `tests/simulation/replication/test_unfilled_holders.py`

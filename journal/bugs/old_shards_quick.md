@@ -17,7 +17,7 @@ as soon as it had loaded.
 - When no replica is trusted, the primary logs `Salvage` before it merges them. Every door then asks the log which
   records erasures have reached, so three old copies bring no certified record back.
 
-**Tests.** `tests/simulation/test_old_shards.py`, `tests/storage/test_manifest.py`, and `tests/cluster/test_old_folder.py`
+**Tests.** `tests/simulation/erasure/test_old_shards.py`, `tests/storage/test_manifest.py`, and `tests/cluster/test_old_folder.py`
 unchanged. The random schedules now put back a folder of any age from zero, and `efface chaos` one from 20 ms.
 
 **Cost.** One more fsync in each commit on each member, shared by the tenants of a shard; two a second less when idle.

@@ -14,6 +14,6 @@ since it may still act in its term. Only kinds that any node may call are relaye
 Moving a primary was the other option. With several cuts there may be no placement that works, and it would not help a
 serving process that cannot reach a primary.
 
-**Test.** `tests/simulation/test_cut_links.py`.
+**Test.** `tests/simulation/availability/test_cut_links.py`.
 
 **Cost.** A relayed call takes two hops. A dead primary gets a few knocks every 2 s from each process that calls it.

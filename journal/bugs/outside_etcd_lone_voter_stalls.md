@@ -12,7 +12,7 @@ vote.
 **Fix.** The only voter, while it does not remember, asks the nodes that do not vote (`Log._know_the_end`). Letting it
 answer in their name was rejected: a voter that is replaying an early part of the log would then let one node count twice.
 
-**Test.** `test_two_nodes_on_an_outside_etcd_outlive_the_voters_disk` in `tests/simulation/test_restored_etcd.py`.
+**Test.** `test_two_nodes_on_an_outside_etcd_outlive_the_voters_disk` in `tests/simulation/control_log/test_restored_etcd.py`.
 
 **Wrong guess.** That the voter then becomes whole. In an encrypted cluster of two it holds the only copy of the keys, so on
 an empty disk it never gets ready, and the other node serves only until it restarts. One of two is no minority.

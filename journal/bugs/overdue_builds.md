@@ -13,7 +13,7 @@ And each new version of a parent expired the roll-up's build.
 without a vector gets no strike, and waits again. An overdue roll-up is stored despite a parent's new version if the parents'
 sources are exactly those that it read. After an erasure they are not, so erased text cannot pass.
 
-**Test.** The last three tests of summaries in `tests/simulation/test_busy_records.py`.
+**Test.** The last three tests of summaries in `tests/simulation/jobs/test_busy_records.py`.
 
 **Cost.** One more flag in an artifact's detail. A recipe that needs every vector still waits for a moment at which no edited
 record lacks one.

@@ -10,6 +10,6 @@ watched, with no problem shown.
 **Fix.** They now go round the cut, as [writes do](one_link_stops_spread_tenants.md). A search that still leaves out a shard
 posts a problem.
 
-**Test.** The last two in `tests/simulation/test_cut_links.py`.
+**Test.** The last two in `tests/simulation/availability/test_cut_links.py`.
 
 **Cost.** A cluster is unhealthy for 5 s after its last partial search.

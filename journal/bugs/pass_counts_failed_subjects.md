@@ -21,7 +21,7 @@ when one node is upgraded late, and the same run with old folders and `--trust-d
 
 **Later fix.** A stamp also leaps when a disk is found old or empty, and a node that is away or has left logs none. The survey now allows one more leap for each
 change of disk that the log shows for certain, and takes the missing stamps from the bundle's tail. Tests: the two that begin with `test_that_holds_though` in
-`tests/simulation/test_upgrade_pass.py`. Such an upgrade now also waits until it can read the bundle.
+`tests/simulation/upgrades/test_upgrade_pass.py`. Such an upgrade now also waits until it can read the bundle.
 
 **Left.** With `encrypt=false`, or under the first release, a change of disk was logged just like the leaving of a fork, which makes no stamp leap. Counting
 it could take a start on the operator's word for a sound one, and an erasure would then miss a record. So such a node's starts count as before, as do those of a node

@@ -10,6 +10,6 @@ Since [`Efface-Recent`](../recent-values.md), steady clients ask for no look at 
 
 **Fix.** While its last look has failed, a process looks every two seconds unasked.
 
-**Test.** `test_an_outage_that_ended_before_the_machine_stood_still_spares_no_request_its_look` in `tests/simulation/test_claim_checks.py`.
+**Test.** `test_an_outage_that_ended_before_the_machine_stood_still_spares_no_request_its_look` in `tests/simulation/bundle/test_claim_checks.py`.
 
 **Cost.** During an outage, two tries every two seconds by each process that has met it.

@@ -15,7 +15,7 @@ hold.
 Asking each file was the other option. But a plain file that retention deletes leaves a version too, and no file to ask. So
 the note stays for good.
 
-**Test.** `tests/simulation/test_inherited_plain_files.py`.
+**Test.** `tests/simulation/erasure/test_inherited_plain_files.py`.
 
 **Cost.** Such a cluster can never use versioning for its snapshots. For one that was restored from a release whose log did not
 hold `encrypt`, [the pass at the upgrade](../upgrade-pass.md) finds out.

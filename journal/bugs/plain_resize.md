@@ -5,5 +5,5 @@
 - **Cause.** A revocation notes the node's key as destroyed even if it never had one. `Keyring.undealt` took any such note for a
   sign that the cluster encrypts.
 - **Fix.** Only a living or an open dealing is that sign.
-- **Test.** `test_a_cluster_without_encryption_is_healthy_after_a_removal` in `tests/simulation/test_removals.py`.
+- **Test.** `test_a_cluster_without_encryption_is_healthy_after_a_removal` in `tests/simulation/control_log/test_removals.py`.
 - **Cost.** None.

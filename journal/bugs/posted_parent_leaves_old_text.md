@@ -14,7 +14,7 @@ whose build is to follow its embedding. A post over an artifact that is up to da
 The same tester's `06_posted_vector_after_set_aside_embedding.py` showed a sibling: a roll-up went on because its parent's
 embedding was set aside, and stayed so when a post brought the vector. Such a post now queues the children, as `jobs retry` does.
 
-**Test.** `tests/simulation/test_posted_parents.py`
+**Test.** `tests/simulation/lineage/test_posted_parents.py`
 
 **Cost.** One more build of each child after such a post, also of a child that was posted itself. Roll-ups that were left so
 have no mark: `efface reembed --rebuild` mends them.

@@ -6,7 +6,7 @@
 - **Fix.** Records are tagged up to 65,536 `@`, which takes over a megabyte of addresses. They are parsed text by text, and
   parsing stops at 131,072 readings, so the step stays bounded.
   A search for the address's letters before parsing was weighed. A report has only the digest, so it could not do that.
-- **Tests.** `test_a_preview_parses_no_ticket_that_quotes_thousands_of_addresses` in `tests/simulation/test_heavy_reads.py`, and
+- **Tests.** `test_a_preview_parses_no_ticket_that_quotes_thousands_of_addresses` in `tests/simulation/reads/test_heavy_reads.py`, and
   `tests/cluster/test_heavy_previews.py`.
 - **Cost.** Such a ticket takes 8 µs an address more to store and to load, on each replica.
 
@@ -28,6 +28,6 @@ Until that work was done, a preview still got 503 if a shard had dozens of such 
 - **Weighed.** Storing the digests. A record with text and no vectors has no index frame to hold them, and in its body they would have to follow
   every patch and redaction.
 - **Wrong twice.** A test on random texts showed that the cheap look missed a number beside `(0`, and one whose mobile mark a reading drops.
-- **Tests.** `tests/simulation/test_unparsed_records.py`.
+- **Tests.** `tests/simulation/erasure/test_unparsed_records.py`.
 - **Left.** A report, and a preview of over eight addresses, still wait for the whole parsing. So does, in effect, a preview whose address is
   part of a longer one in nearly every chunk.

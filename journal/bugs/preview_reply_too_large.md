@@ -8,5 +8,5 @@
   Cutting the call into parts was weighed: the totals need all targets at once, and the bytes would only have come slower.
 - **The same mistake elsewhere.** The search for near ids read such a record again for each target, if the ids had capitals.
   It now reads it once.
-- **Tests.** `tests/simulation/test_heavy_reads.py`, and `tests/cluster/test_heavy_previews.py` on real nodes.
+- **Tests.** `tests/simulation/reads/test_heavy_reads.py`, and `tests/cluster/test_heavy_previews.py` on real nodes.
 - **Later.** The lists of ids, which also grow with the targets, [got a limit](reply_fills_a_frame.md).

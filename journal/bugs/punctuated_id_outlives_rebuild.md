@@ -4,5 +4,5 @@
 - **How it showed.** `profile/user:ada` was served after the certificate of `user:ada`.
 - **Cause.** Only single parts of a path, and runs of up to six whole words, were taken for ids.
 - **Fix.** Runs of up to ten pieces count with their marks, and so does the whole rest of a name.
-- **Tests.** `tests/simulation/test_namesakes.py`.
+- **Tests.** `tests/simulation/lineage/test_namesakes.py`.
 - **Cost.** None.

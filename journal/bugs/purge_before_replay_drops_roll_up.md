@@ -5,4 +5,4 @@
 - **Cause.** Until the facts are replayed, the door keeps the outline of a roll-up whose parents all look gone, since a later post of one may be lost. The purge made its stubs without that exception.
   So a purge between the load and the replay took the outline.
 - **Fix.** `Slice.copies` makes the same exception. The replay still removes the roll-ups that await nothing.
-- **Test.** `test_a_purge_before_the_facts_are_replayed_leaves_a_roll_up_whose_parent_was_replaced`.
+- **Test.** `test_a_purge_before_the_recovery_records_are_replayed_leaves_a_roll_up_whose_parent_was_replaced`.

@@ -14,4 +14,4 @@ then dropped it, after which "every trusted replica is loaded" was true of no re
 **Not done.** Asking that afresh at every request would make all holders of a lost shard unready, and a load balancer would then send
 the other tenants nowhere.
 
-**Test.** `tests/simulation/test_readiness.py`.
+**Test.** `tests/simulation/availability/test_readiness.py`.

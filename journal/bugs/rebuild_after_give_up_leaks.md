@@ -9,6 +9,6 @@ the spread. A person who was added to the moved records and erased was still fou
 
 **Fix.** It compares kinds too. A new seqno in the refill would not have helped the shards that were refilled already.
 
-**Test.** `test_the_remote_records_that_a_refill_leaves_do_not_become_records_again[rebuild]`.
+**Test.** `test_the_remote_records_that_a_reload_leaves_do_not_become_records_again[rebuild]`.
 
 **Cost.** None. A shard that an earlier release rebuilt in this way gives those records up in [the pass at the upgrade](../upgrade-pass.md).

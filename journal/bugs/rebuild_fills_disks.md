@@ -13,6 +13,6 @@ fails if the disk reaches its reserve meanwhile.
 **Tried.** Asking for each tenant's room in turn, and waiting for sweeps. A small tenant's file is then exactly half dead, and is never
 compacted. So the disk crept down to its reserve and stayed there.
 
-**Tests.** `tests/simulation/test_rebuild_room.py`.
+**Tests.** `tests/simulation/availability/test_rebuild_room.py`.
 
 **Cost.** Some rebuilds are refused that would have fitted, by the sweeps on their way.

@@ -10,5 +10,5 @@
   [messages.md](../messages.md) lists the other messages that grow. Since then [all counts go ahead](counts_come_with_the_receipt.md).
 - **Checked.** Three nodes that 1d888f0 had left in the crash loop, started with the fix, completed all 60,000 erasures in
   14 s, with exact counts and no death.
-- **Tests.** `tests/simulation/test_bursts.py`.
+- **Tests.** `tests/simulation/erasure/test_bursts.py`.
 - **Cost.** One more entry for each 9,000 erasures of a receipt.

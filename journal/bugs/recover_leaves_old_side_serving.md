@@ -16,7 +16,7 @@ word of such a majority, as it does when the bundle is away. A node that has sec
 seconds. In such a large cluster an operator's command needs the bundle or that majority. In a smaller one with no bundle, a
 reply waits until a majority of the voters has the entry.
 
-**Tests.** In `tests/simulation/test_recovery.py`:
+**Tests.** In `tests/simulation/control_log/test_recovery.py`:
 `test_with_no_bundle_cut_off_voters_serve_nobody_whom_the_recovered_cluster_has_erased`,
 `test_cut_off_voters_acknowledge_no_new_member_that_a_recovery_would_forget`,
 `test_with_no_bundle_an_erasure_is_acknowledged_only_once_most_voters_have_it`.

@@ -9,7 +9,7 @@
   An update keeps the mark of a staged version, or it would come back under a key that no erasure of the id could find.
 - **Weighed.** Syncing each node's log at every redaction is one line, but all tenants' searches would wait for that sync. Making the purge wait would miss
   the stubs that upkeep, a start and a copy write.
-- **Tests.** `tests/simulation/test_redaction_losses.py`.
+- **Tests.** `tests/simulation/erasure/test_redaction_losses.py`.
 - **Cost.** Each batch of redactions writes to the bundle once more. If the record was updated before the loss, the redaction is logged again with that
   update's revision, and a repeat of the first gets `stale` with no erasure.
 

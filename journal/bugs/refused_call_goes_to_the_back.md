@@ -11,7 +11,7 @@ Found by a tester (a model). It has no script.
 **Fix.** `server/http/line.py` remembers up to 65,536 refused calls by a hash, for 15 s from each refusal. It holds an eighth of the places
 for those that were refused first. A call with no valid token holds none. Erasures and searches have their own queues, as before.
 
-**Tests.** `tests/simulation/test_refused_calls.py` and `tests/http/test_line.py`.
+**Tests.** `tests/simulation/availability/test_refused_calls.py` and `tests/http/test_line.py`.
 
 **Cost.** If refused calls do not come back, up to an eighth of the places stay empty for up to 30 s.
 

@@ -6,5 +6,5 @@
 - **Cause.** n2 forwarded the command, gave up and appended it itself. n1 appended its copy too, and it was judged afresh.
   Any command could land twice so, and also when etcd's reply to an append was lost.
 - **Fix.** An entry names its proposals, and a proposal has a deadline: [the design](../proposals-land-once.md).
-- **Tests.** `tests/simulation/test_proposals.py`.
+- **Tests.** `tests/simulation/control_log/test_proposals.py`.
 - **Cost.** Nine bytes a proposal in the log.

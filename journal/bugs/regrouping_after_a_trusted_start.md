@@ -10,4 +10,4 @@ His erasure completed with a valid certificate, and searches still gave ten of t
 
 **Fix.** The only copies are now [handed over](trusted_folders_before_a_spread.md). A merge spares strays only until its shard has done that.
 
-**Test.** The last in `tests/simulation/test_trusted_spreads.py`.
+**Test.** The last in `tests/simulation/upgrades/test_trusted_spreads.py`.

@@ -28,6 +28,6 @@ summaries. Until the id is written, an artifact that cites it [gets `unknown_par
 It stays alive if an earlier release may have left it with acknowledged artifacts: if the shard was reloaded after the tenant's last
 move, or an artifact of another term descends from it. No test covers those two.
 
-**Test.** `tests/simulation/test_stray_records.py`
+**Test.** `tests/simulation/spreading/test_stray_records.py`
 
 **Cost.** A regrouping looks through the keys of each spread tenant once.

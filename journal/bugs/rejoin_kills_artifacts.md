@@ -21,6 +21,6 @@ Two more mistakes were found by reading, and shown in the simulation:
 - The failed sync of a tenant that had just been erased ended the primary's wait for its other tenants' syncs, and their
   writes counted as on its disk.
 
-**Tests.** `tests/simulation/test_half_copies.py`.
+**Tests.** `tests/simulation/replication/test_half_copies.py`.
 
 **Cost.** A tenant that differs and has artifacts is compared twice.

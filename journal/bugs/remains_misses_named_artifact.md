@@ -9,6 +9,6 @@
 **Fix.** The hidden artifacts that wait to be rebuilt are read by id as well. One that will turn out to have no parent left
 is listed until the purge finds that.
 
-**Test.** `test_an_artifact_that_will_come_back_is_named_before_its_purge` in `tests/simulation/test_spellings.py`.
+**Test.** `test_an_artifact_that_will_come_back_is_named_before_its_purge` in `tests/simulation/erasure/test_spellings.py`.
 
 **Cost.** A preview reads the id of each such artifact.

@@ -9,7 +9,7 @@ not continue it made every node give up its own log, and a value that was no ent
 
 **Fix.** [Entries lie in an outside etcd with a member's signature](../signed-entries.md), and a node acts on no other.
 
-**Tests.** `tests/simulation/test_etcd_writers.py`, and on a real etcd `test_another_writers_entry_makes_no_token_and_a_recovery_goes_on_without_it`.
+**Tests.** `tests/simulation/control_log/test_etcd_writers.py`, and on a real etcd `test_another_writers_entry_makes_no_token_and_a_recovery_goes_on_without_it`.
 
 **Cost.** With an outside etcd, one signature for each entry, and one check of it on each node. A node that starts gets the log from its peers.
 

@@ -38,7 +38,7 @@ erasures and the operator, who can abandon both places. All these times go by `C
 (`test_a_cluster_that_is_replaced_from_a_copy_of_its_snapshots_serves_nobody_erased`). The second option
 above closes that, and [has since replaced this fix](../bundle-lease.md). Nothing on a machine shows a pause in which all its clocks stood still.
 
-**Tests.** `tests/simulation/test_replaced_clusters.py` and `tests/cluster/test_places_away.py`.
+**Tests.** `tests/simulation/bundle/test_replaced_clusters.py` and `tests/cluster/test_places_away.py`.
 
 **Cost.** If both places are away, as they are when they share a mount that fails, searches, reads, writes and jobs get 503 after
 ten seconds. A restore must be able to write to the snapshots' place.

@@ -8,7 +8,7 @@
   Ids are counted before any is read. A search gets 400 `too_much_text`, and no node is blamed.
 - **Weighed.** Shorter lists for many targets: a list would then depend on what else was asked. Replies of several frames, or
   a second round for the hits' text: it takes nearly 2,000 candidates of 64 KiB, or text full of escapes, to reach the limit.
-- **Tests.** `tests/simulation/test_large_replies.py`.
+- **Tests.** `tests/simulation/reads/test_large_replies.py`.
 - **Cost.** A preview that is halved has no `total`. One that lists over 1,300,000 ids or so is refused, though it fitted a frame.
   A node that holds the whole tenant still answers a search that another refuses.
 - **Left.** Records with over 65,536 addresses were [parsed at each preview](preview_never_answers.md).

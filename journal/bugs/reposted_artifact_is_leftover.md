@@ -10,6 +10,6 @@ rightly left its rows.
 **Fix.** The verifier asks again, and looks only for those that are still gone. Rows with an erased source are found as
 before.
 
-**Test.** `tests/simulation/test_reposted_artifacts.py`.
+**Test.** `tests/simulation/lineage/test_reposted_artifacts.py`.
 
 **Cost.** One more call for each tenant that has such artifacts.

@@ -17,7 +17,7 @@ got it. The node was by then a holder of the first, and a holder is taken back w
 **Fix.** Room stays set aside while the node is a holder that is not trusted, and that the shard needs. If the node does not know the size,
 it asks the primary. After a start it takes no new copy until it knows all such sizes, for 15 s at most (`shard/intake.py`).
 
-**Test.** `test_a_copy_that_a_restart_interrupts_keeps_its_room` in `tests/simulation/test_full_disks.py`.
+**Test.** `test_a_copy_that_a_restart_interrupts_keeps_its_room` in `tests/simulation/availability/test_full_disks.py`.
 
 **Cost.** One more call between nodes. New copies wait a second or so after a start.
 

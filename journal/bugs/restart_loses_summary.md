@@ -12,6 +12,6 @@ rebuild from, so the recipe was dropped. The states did differ after that, but t
 artifact whose id is in use again before it judges the rest. And a comparison that has met such an id is made again,
 since a child may have been streamed meanwhile.
 
-**Test.** `test_a_replica_that_returns_keeps_the_recipes_above_an_id_that_is_in_use_again`, in `tests/simulation/test_half_copies.py`.
+**Test.** `test_a_replica_that_returns_keeps_the_recipes_above_an_id_that_is_in_use_again`, in `tests/simulation/replication/test_half_copies.py`.
 
 **Cost.** One more comparison of such a tenant.

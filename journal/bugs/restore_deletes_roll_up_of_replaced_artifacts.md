@@ -14,7 +14,7 @@ does. A child with only vacant parents is vacated too, since its text came from 
 A flag on the deleted stub was rejected, since the door, previews and leases all take a stub for gone. The mark takes a seqno that
 the post has skipped. A new one would have hidden the post itself from a restore that has the lost folders.
 
-**Test.** tests/simulation/test_replaced_parents.py.
+**Test.** tests/simulation/lineage/test_replaced_parents.py.
 
 **Cost.** Such a post waits for the bundle, and gets 503 while that is away. If an erasure reaches the superseded version and
 leaves it no parent, only [a nameless outline stays](rollup_goes_with_erased_former_parent.md) for its children.

@@ -10,6 +10,6 @@ other's erasure was certified and left the record. A late event could also undo 
 **Fix.** It compares the whole record and its subjects. A record that gains no value does not count as edited, so its
 artifacts are not made again.
 
-**Tests.** `tests/simulation/test_folder_forks.py`.
+**Tests.** `tests/simulation/restores/test_folder_forks.py`.
 
 **Cost.** A restore rewrites more of the records that changed on both sides.

@@ -30,4 +30,4 @@ writer that leaves her out:
 **Fix:** [a store of those pairs beside the log](../facts.md), which expires with the snapshots and which erasures reach. That ends
 the first two. The third is its cost.
 
-**Test:** `test_a_restore_does_not_part_a_new_record_from_its_person` in `tests/simulation/test_facts.py`.
+**Test:** `test_a_restore_does_not_part_a_new_record_from_its_person` in `tests/simulation/bundle/test_recovery_records.py`.

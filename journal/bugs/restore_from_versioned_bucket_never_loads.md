@@ -10,6 +10,6 @@ was refused.
 **Fix.** A restore opens it regardless, as a move does. Each receipt still asks, so erasures wait until the bucket is
 mended or left.
 
-**Tests.** `tests/simulation/test_restored_places.py`.
+**Tests.** `tests/simulation/restores/test_restored_places.py`.
 
 **Cost.** None.

@@ -15,6 +15,6 @@ sheet. It also notes as forgotten each record that has facts left and is no long
 A third lead, that the markers which a loss leaves are never forgotten, did not show. Those of deleted records are forgotten. That
 of a lost record stays on purpose, until it is written or deleted, since its source still has the record.
 
-**Tests.** `tests/simulation/test_lost_facts.py`.
+**Tests.** `tests/simulation/bundle/test_lost_recovery_records.py`.
 
 **Cost.** A restore reads all sheets before it claims the bundle. After any loss, the primary saves the facts of all its tenants again.

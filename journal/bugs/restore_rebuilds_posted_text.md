@@ -12,7 +12,7 @@ counts as outdated if any parent has had a new version since it was made, even f
 history, and each remote record agrees with its record. For that, a remote record carries its record's mark until its own
 shard has queued the artifacts. A slice from a snapshot, or from copies that disagree, still makes the pass.
 
-**Test.** tests/simulation/test_folder_summaries.py.
+**Test.** tests/simulation/restores/test_folder_summaries.py.
 
 **Cost.** In a spread tenant, reporting an edit of a cited record takes one more small write. `RemoteDetail` has a new field.
 
@@ -20,4 +20,4 @@ shard has queued the artifacts. A slice from a snapshot, or from copies that dis
 and a patch all came before the edit's report. An artifact stored only the sum of its parents' versions, which cannot tell a patch from
 an edit. Posted content with a recipe now stores each version, compressed, and is outdated only if a reported record's text has changed
 since. A record's first change after a loss counts as an edit, so it now notes which earlier versions had its text. A sum of the parents' last edits was rejected, since each post would then read all of their bodies. Posts of earlier
-releases have only the sum, so they are still rebuilt in that doubt. The tests are in tests/simulation/test_rebuilt_posts.py.
+releases have only the sum, so they are still rebuilt in that doubt. The tests are in tests/simulation/lineage/test_rebuilt_posts.py.

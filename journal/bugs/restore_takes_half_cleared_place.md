@@ -9,6 +9,6 @@ damaged, and left tenants empty, though the new place was whole.
 
 **Fix.** They are deleted first, so the restore is refused. The refusal names the place that the log has.
 
-**Tests.** `tests/simulation/test_restored_places.py`.
+**Tests.** `tests/simulation/restores/test_restored_places.py`.
 
 **Cost.** None.

@@ -6,5 +6,5 @@
 - **Fix.** An absent parent is *awaited*. A build leaves it out but keeps it declared, in its place, and an artifact with no other parent is set aside. The artifact's primary
   asks for awaited records until they are back, deleted or erased (`shard/jobs/awaiting.py`). A stand-in record on the record's own shard would have needed no asking, but every
   write, move and merge would have had to know it. Nightly summaries await nothing, or the record would end in two of them.
-- **Tests.** `tests/simulation/test_redacted_parents.py`.
+- **Tests.** `tests/simulation/lineage/test_redacted_parents.py`.
 - **Cost.** `ArtifactDetail` has a new last field. While a record is awaited, the primary looks at up to 32 such artifacts a second.

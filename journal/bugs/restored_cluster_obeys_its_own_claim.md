@@ -10,7 +10,7 @@ stopped a cluster.
 
 **Fix.** A cluster heeds only the claims of markers that it has had itself (`Snapshots.own_markers`).
 
-**Tests.** `tests/simulation/test_restored_places.py`.
+**Tests.** `tests/simulation/restores/test_restored_places.py`.
 
 **Cost.** One more field in a checkpoint. In an earlier release's checkpoint of a restored cluster, all abandoned
 markers count as inherited.

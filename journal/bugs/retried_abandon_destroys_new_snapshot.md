@@ -10,6 +10,6 @@ that snapshot up.
 **Fix.** The client sends a `request_id`, from which the operation's id follows. A command that is run again has a new
 one, and [finds the places sound](retried_abandon_destroys_snapshots.md).
 
-**Tests.** `tests/simulation/test_repeated_moves.py`.
+**Tests.** `tests/simulation/snapshots/test_repeated_moves.py`.
 
 **Cost.** One optional field in the request.

@@ -11,7 +11,7 @@ themselves.
 **Fix.** The leader looks at places that are to be abandoned for themselves, and changes nothing if they are sound. See
 [the design](../repeated-operator-calls.md).
 
-**Tests.** `tests/simulation/test_repeated_moves.py`.
+**Tests.** `tests/simulation/snapshots/test_repeated_moves.py`.
 
 **Cost.** `--abandon` no longer discards the snapshots of a sound place that stays in force; `snapshot delete` does.
 `AdvanceArchiveMove` has one more field.

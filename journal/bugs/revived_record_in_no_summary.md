@@ -18,6 +18,6 @@ was leased during the deletion leaves the record out.
 | Keep deleted records among a summary's parents | Their markers could never be forgotten. |
 | Go over the whole slice again, as after a loss | One reopened ticket would cost a walk over millions, and a move would leave the request behind. |
 
-**Test.** `tests/simulation/test_revived_records.py`.
+**Test.** `tests/simulation/lineage/test_revived_records.py`.
 
 **Cost.** Each revived record is stored once more, and those that kept their numbers make a small summary of their own. Neither was timed.

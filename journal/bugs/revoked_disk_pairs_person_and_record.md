@@ -35,7 +35,7 @@ since items' keys cannot change, and a folder still confirmed that two guessed p
 
 **Fix.** [The audit key itself leaves the folders](../common-keys.md). No digest changes, so existing clusters gain too. The pairs stay in the log, and no folder can test them.
 
-**Tests.** `tests/simulation/test_audit_key.py`, `tests/config/test_secrets_file.py`, and on real nodes `tests/cluster/test_common_keys.py`.
+**Tests.** `tests/simulation/access/test_audit_key.py`, `tests/config/test_secrets_file.py`, and on real nodes `tests/cluster/test_common_keys.py`.
 The script reads the key from the folders before the nodes have started. It holds if it reads them after the crash.
 
 **Left.** Copies of folders from before the overwrite, `encrypt=false`, and a cluster with one keeper.

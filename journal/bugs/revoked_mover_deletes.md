@@ -15,6 +15,6 @@ Not every server of buckets has conditional deletes. So no move goes [back to a 
 
 **Wrong guess.** That no store can fence a deletion.
 
-**Tests.** `tests/simulation/test_revoked_movers.py`, and `test_a_claim_of_a_folder_stops_an_earlier_writer_that_is_discarding`.
+**Tests.** `tests/simulation/snapshots/test_revoked_movers.py`, and `test_a_claim_of_a_folder_stops_an_earlier_writer_that_is_discarding`.
 
 **Cost.** One rename for each file that a move clears.

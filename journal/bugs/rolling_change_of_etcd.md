@@ -19,7 +19,7 @@ has been trimmed past compares its log with that of a peer which has the store's
 **Not changed.** The tester also read that two nodes on a lost branch can fetch it from each other again. That needs a minority's
 branch to win, which [the votes on each entry](../outside-etcd.md) now prevent.
 
-**Tests.** `tests/simulation/test_changed_etcd.py`. The script holds in three runs of three, one with a copy of the old etcd.
+**Tests.** `tests/simulation/control_log/test_changed_etcd.py`. The script holds in three runs of three, one with a copy of the old etcd.
 
 **Cost.** On an outside etcd, a start takes a write and a read for each voter, and most voters must reach etcd for it. A node that is
 moved first serves nothing until most voters have followed.

@@ -22,7 +22,7 @@ before the snapshots' purge, the roll-up stays set aside, with no content, until
 a vacant outline with no name in place of its stub (`last_stub`), unless its name was the erased person's, which bars the post too.
 The test is `test_a_roll_up_awaits_a_lost_post_though_its_former_record_is_erased_after_the_restore`.
 
-**Three siblings** were found by another tester (a model). Their tests are in tests/simulation/test_replaced_parents.py.
+**Three siblings** were found by another tester (a model). Their tests are in tests/simulation/lineage/test_replaced_parents.py.
 
 | What happened | Fix |
 | --- | --- |
@@ -40,4 +40,4 @@ that parent, so the snapshot no longer told that a post was awaited. The replay 
 | The index keeps each row's `superseded_at`, and a row with no key is read as a vacant outline | Chosen. It is one seqno, so the purge still takes every row, and snapshots that share the row have it too. |
 
 A parent that is deleted later goes with its fact, and the children of one that is posted and erased go with their own rows.
-The tests are the last two of tests/simulation/test_replaced_parents.py.
+The tests are the last two of tests/simulation/lineage/test_replaced_parents.py.

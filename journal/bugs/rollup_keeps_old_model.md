@@ -11,6 +11,6 @@ queued nothing. A roll-up could also be queued and built before its parent's tur
 queues a parent's embedding, it queues again the children that have had their turn. Rebuilding the children at each new
 vector was not chosen: a `reembed` without `--rebuild` would then rebuild them too.
 
-**Test.** `test_no_roll_up_stays_built_from_a_vector_that_reembed_replaces` in `tests/simulation/test_lost_jobs.py`.
+**Test.** `test_no_roll_up_stays_built_from_a_vector_that_reembed_replaces` in `tests/simulation/jobs/test_lost_jobs.py`.
 
 **Cost.** After `reembed`, such a roll-up is not rebuilt until an `embed` worker has run.

@@ -27,6 +27,6 @@ That last case was a bug only [for a child with no text](reembed_takes_back_no_r
 Queuing builds there left the old vector to a worker
 that might not run (`reembed_leaves_old_vector`), and was taken out again.
 
-**Test.** tests/simulation/test_retried_embeddings.py, in ten cases.
+**Test.** tests/simulation/jobs/test_retried_embeddings.py, in ten cases.
 
 **Cost.** One more field in a record's detail, and a rebuild of each descendant after such a retry.

@@ -17,7 +17,7 @@ At first we did not make a new primary wait five minutes for an embedder: in a t
 that long. Nor did we excuse the failures, since such a tenant would never get a bad build set aside. So the roll-up may lack the
 vector, or be listed as set aside, until the embedder has done its parent.
 
-**Test.** `tests/simulation/test_first_vectors.py`
+**Test.** `tests/simulation/jobs/test_first_vectors.py`
 
 **Cost.** One more flag in an artifact's detail, and one more build. Roll-ups that an earlier release built so have no mark:
 `efface reembed --rebuild` mends them.

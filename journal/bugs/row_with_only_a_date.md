@@ -10,4 +10,4 @@ was deleted for any earlier redaction in microseconds. A row whose time was roun
 **Fix.** The purger asks again with the day's last microsecond. If the answers differ, the row is neither deleted nor shown. Digits that spell a date are
 converted like other times. A row follows a deletion only if the earliest time that rounds to its own does.
 
-**Tests.** `tests/simulation/test_doubtful_rows.py`.
+**Tests.** `tests/simulation/outside_stores/test_doubtful_rows.py`.

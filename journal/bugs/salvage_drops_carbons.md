@@ -8,6 +8,6 @@ Found by a tester (a model), on seven real nodes.
 
 **Fix.** The state lists the earlier markers whose carbons still count. Wherever carbons do begin anew, [the log learns their snapshot](../carbon-bases.md).
 
-**Test.** `test_carbons_stay_when_the_snapshots_are_taken_along_from_a_read_only_place`.
+**Test.** `test_write_backups_stay_when_the_snapshots_are_taken_along_from_a_read_only_place`.
 
 **Cost.** After a salvage, each primary writes its carbons once more.

@@ -6,5 +6,5 @@
 - **Cause.** Each write of a batch got its result by itself.
 - **Fix.** Once a write of an id must go again, so must every later write of that id in the call.
 - **Test.** `test_a_later_write_of_an_id_goes_again_with_an_earlier_one_that_must` in
-  `tests/simulation/test_late_writes.py`.
+  `tests/simulation/writes/test_late_writes.py`.
 - **Cost.** None.

@@ -11,6 +11,6 @@ node they named no shard at all.
 **Fix.** A shard with fewer members up than a write needs has the problem `no writes` (`placement/plan.py`). The other causes of
 refused writes had theirs: a disk in its reserve, full memory, a refill and a lost shard.
 
-**Test.** `test_a_shard_that_takes_no_write_for_want_of_room_is_a_problem` in `tests/simulation/test_full_disks.py`.
+**Test.** `test_a_shard_that_takes_no_write_for_want_of_room_is_a_problem` in `tests/simulation/availability/test_full_disks.py`.
 
 **Cost.** None. The cluster was already not healthy in these states.

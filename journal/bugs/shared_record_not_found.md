@@ -24,7 +24,7 @@ only one, that is the link. No way to tell Ben from a typing error can avoid thi
 **A wrong guess.** The primary's memory seemed enough for a record that the purge of an earlier erasure takes before the
 primary has looked at it. A primary that restarted and took its shard back had lost that. So each replica sends what it has.
 
-**Tests.** `tests/simulation/test_bystanders.py`
+**Tests.** `tests/simulation/proof/test_bystanders.py`
 
 **Cost.** One more write in each purge that changes the list, of up to 512 KB. Past 32,768 people in a slice the list is
 dropped, and that tenant's erasures no longer say `found: false`. The log has a new command.

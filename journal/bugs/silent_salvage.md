@@ -22,7 +22,7 @@ versions from the other holders (`replication/peer_repair.py`). One that gets th
 That also ends a leak. The version that gave a record a person could be damaged on all replicas in sync, and a lagging one then
 brought the record back without that person. Now only `give-up` merges those, and its door adds the logged subjects.
 
-**Tests.** `tests/simulation/test_damaged_replicas.py`, and `test_three_old_copies_bring_back_no_erased_record_once_they_are_given_up`.
+**Tests.** `tests/simulation/replication/test_damaged_replicas.py`, and `test_three_old_copies_bring_back_no_erased_record_once_they_are_given_up`.
 Two tests that expected the merge now first demand that no whole answer is given, and then give the shard up.
 
 **Cost.** The shard waits for an operator where it used to go on, also on a lone node with one damaged record. So it does if each

@@ -6,4 +6,4 @@
 
 **Fix.** A search takes one turn. The nodes then made between 1,123 and 1,231.
 
-**Tests.** `tests/simulation/test_forwarding.py`.
+**Tests.** `tests/simulation/reads/test_forwarding.py`.

@@ -20,4 +20,4 @@ also the witnesses that the next search needs. So slow answers became failures, 
 than its peers' makes the node [slow](../slow-nodes.md). A slow node passes every search that it cannot finish at once to the other replicas.
 When all disks are slow, no node is named, and no search is passed on.
 
-**Tests.** `test_searches_go_round_a_slow_disk` and the test after it, in `tests/simulation/test_round_slow_nodes.py`.
+**Tests.** `test_searches_go_round_a_slow_disk` and the test after it, in `tests/simulation/availability/test_round_slow_nodes.py`.

@@ -24,6 +24,6 @@ unless writes need it, and for at most `evict_after_s` or 15 minutes. The same t
 **A wrong guess.** A learner's verification is void after any change of its shard's members, and we first blamed that. Our model made every try as long as the first.
 A second try is incremental, and with that modelled it was not what held the erasures up.
 
-**Tests.** `tests/simulation/test_stragglers.py`.
+**Tests.** `tests/simulation/availability/test_stragglers.py`.
 
 **Left.** A slow node that is not named gets the lead back whenever it has caught up. One shard had 28 terms in 480 s, and each voids the verifications under way.

@@ -13,7 +13,7 @@ learner for a repair that was under way.
 are made. Counting a learner as a copy would have been simpler, but it may lack acknowledged writes, and keys are
 destroyed on that count. The balancer, `status` and `--wait` take a learner and its whole spare to be in place.
 
-**Test.** `tests/simulation/test_work_beside_slow_nodes.py`, and `tests/cli/test_waiting.py`.
+**Test.** `tests/simulation/availability/test_work_beside_slow_nodes.py`, and `tests/cli/test_waiting.py`.
 
 **Cost.** A shard's writes wait for the slow node during that step, which took under a second in the simulation, and
 throughout a rebuild. From five nodes up its spare is then filled anew, and certificates wait for that as they did the

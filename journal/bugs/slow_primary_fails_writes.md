@@ -17,7 +17,7 @@ was not needed for this.
   lead back every 2 s from the primary that was replacing it.
 - A confirmation gets twice the time that the last batch took.
 
-**Tests.** `tests/simulation/test_slow_primaries.py`.
+**Tests.** `tests/simulation/availability/test_slow_primaries.py`.
 
 **Cost.** The write that meets the fault waited 5 s for a disk and 8 s for a link. While a member is missing, its heirs probe it. A failover
 during a copy takes up to 0.8 s longer.

@@ -9,6 +9,6 @@ Found by a tester (a model), with the script `snapshot_after_give_up_leaks`.
 **Fix.** No file is reused that can give a record of another shard. A restore, like a refill, loads such a record as its
 remote record, which mends the snapshots that earlier releases wrote.
 
-**Test.** `test_the_remote_records_that_a_refill_leaves_do_not_become_records_again[restore]`.
+**Test.** `test_the_remote_records_that_a_reload_leaves_do_not_become_records_again[restore]`.
 
 **Cost.** As in [moved_record_stays_in_snapshot](moved_record_stays_in_snapshot.md).

@@ -11,6 +11,6 @@ lasts 30 s, and a round of nine takes longer.
 **Fix.** A node remembers when it first failed at this work, across its turns as leader. So the snapshot fails when the role
 comes round again, and every node has still had its try.
 
-**Test.** `test_a_snapshot_fails_if_none_of_nine_voters_can_use_its_place` in `tests/simulation/test_snapshot_schedule.py`.
+**Test.** `test_a_snapshot_fails_if_none_of_nine_voters_can_use_its_place` in `tests/simulation/snapshots/test_snapshot_schedule.py`.
 
 **Cost.** None.

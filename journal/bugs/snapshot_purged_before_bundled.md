@@ -10,6 +10,6 @@ again, it was certified as having found nothing.
 
 **Fix.** The archive waits until the bundle has the erasures before it purges them. None could complete before that anyway.
 
-**Test.** `tests/simulation/test_unbundled_purges.py`.
+**Test.** `tests/simulation/snapshots/test_unbundled_purges.py`.
 
 **Cost.** None measured: the bundle has an erasure before it is acknowledged.

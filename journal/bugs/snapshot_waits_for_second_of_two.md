@@ -12,4 +12,4 @@ acknowledged. They are left out of the listing and not of the export, because a 
 **Left as it was.** The snapshot waits if an artifact was made from one of them, or if one is from an earlier term, which may have
 acknowledged it. Larger clusters wait too, since a successor or a spare commits the record.
 
-**Tests.** The two for two nodes in `tests/simulation/test_snapshots_with_absent_nodes.py`.
+**Tests.** The two for two nodes in `tests/simulation/snapshots/test_snapshots_with_absent_nodes.py`.

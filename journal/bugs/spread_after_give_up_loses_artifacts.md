@@ -11,6 +11,6 @@ won by its seqno over the lost record, by whose number the notes name it.
 **Fix.** A remote record that no artifact uses gives way to a higher version that the shard has held, if one uses that.
 A first try looked only for remote records with no number, and failed.
 
-**Tests.** `tests/simulation/test_folder_forks.py`.
+**Tests.** `tests/simulation/restores/test_folder_forks.py`.
 
 **Cost.** None but a pass over the lineages in a restore that spans a loss.

@@ -13,6 +13,6 @@ now asks whether any of the tenant's shards has gone back.
 
 Heeding the log for stored records of the other shards too would let a write that got 503 take a bystander's record.
 
-**Tests.** `tests/simulation/test_lost_ranges.py`.
+**Tests.** `tests/simulation/spreading/test_lost_ranges.py`.
 
 **Cost.** After a give-up of one shard, each batch of new records on the tenant's other shards asks its first shard once.

@@ -13,7 +13,7 @@ the owner. A target's store now marks the start of a move as a source's marks th
 heard of the move does not answer. Hiding the guests in the index itself was not chosen: no replica could show them at the
 very moment of the flip.
 
-**Test.** `test_a_move_changes_no_score` in `tests/simulation/test_spread_search.py`.
+**Test.** `test_a_move_changes_no_score` in `tests/simulation/reads/test_spread_search.py`.
 
 **Cost.** While a range moves, a search of words reads the row table of the shard with the guests, 32 bytes a chunk, and is
 not batched. The kernel's requests have changed, so a kernel that was built from other sources is now refused at import.

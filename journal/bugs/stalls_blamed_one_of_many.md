@@ -9,4 +9,4 @@ comparisons filled that time. One stall is enough to spoil a test, and the node 
 **Fix.** The last check of the cores is now two tests with no pause between them. One stall cannot spoil both, and a starved node fails
 both. Naming such a node takes one test longer, about half a second.
 
-**Tests.** `tests/simulation/test_slow_nodes.py`, which has that case on one seed.
+**Tests.** `tests/simulation/availability/test_slow_nodes.py`, which has that case on one seed.

@@ -28,7 +28,7 @@ The heads in earlier snapshots keep the pair until those are deleted. Their key 
 open. Masking each row's subjects under its own key would end that, and make every purge derive every row's key. It was not built:
 whoever can open those heads can read the log, where the ids that an erasure reached follow its tombstone.
 
-**Tests.** `tests/simulation/test_forgetting.py`. `test_no_segment_pairs_a_person_with_a_record_and_a_stub_forgets_her_once_she_is_erased`
+**Tests.** `tests/simulation/erasure/test_forgetting.py`. `test_no_segment_pairs_a_person_with_a_record_and_a_stub_forgets_her_once_she_is_erased`
 asserted that all stubs name her until `complete`. It now asserts that only the node that has not purged does.
 
 **Cost.** If every replica restarts between its purge and its receipt, the count of records is 0 with `at_least`. A repeat

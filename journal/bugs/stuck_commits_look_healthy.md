@@ -7,5 +7,5 @@
 - **Fix.** `shard/owed.py` also owes the first uncommitted change, and any shard whose terms keep ending with work undone.
 - **Tried first.** One count of commits for each replica, as the only sign of progress. In the simulation something still committed now
   and then, and each time the cluster was healthy for another minute.
-- **Tests.** `test_a_shard_that_commits_nothing_is_shown_for_as_long_as_that_lasts` in `tests/simulation/test_stalls.py`.
+- **Tests.** `test_a_shard_that_commits_nothing_is_shown_for_as_long_as_that_lasts` in `tests/simulation/availability/test_stalls.py`.
 - **Cost.** Like any stall, it is shown only after a minute. It stays for up to 50 s after the last failed term.

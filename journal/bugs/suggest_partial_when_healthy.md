@@ -6,7 +6,7 @@
   ends, since one phrase at the end of each list would add up to 2. The flag was true: the answer was not proven.
 - **Fix.** If 256 or more from each shard prove nothing, `server/reading.py` counts all phrases with the prefix, page by page.
   Dropping the flag was weighed, but the answer could then be wrong in silence.
-- **Tests.** `tests/simulation/test_suggestions.py`.
+- **Tests.** `tests/simulation/reads/test_suggestions.py`.
 - **Cost.** Such a suggestion takes time in proportion to the phrases with its prefix.
 
 ## Past 500,000 phrases

@@ -21,7 +21,7 @@ outlasted the repeat and the change, would be stored.
 | Rebuild where a remote record's version has gone down | A write that is sent again first, or any post, hides that |
 | Compare the term in the record's version with the reload's | A repeat keeps the version, and the terms are not in the state |
 
-**Tests.** The five cases with `lost_reply` in their names, in `tests/simulation/test_lost_edits.py`.
+**Tests.** The five cases with `lost_reply` in their names, in `tests/simulation/lineage/test_lost_edits.py`.
 
 **Cost.** After a restore, a give-up or a trusted start, the first change of each older record rebuilds its summaries and ends its
 leases, even if it only adds a reply. Its first repeat rebuilds those that are behind any parent. A record that is never sent again

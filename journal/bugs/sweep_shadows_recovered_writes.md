@@ -24,7 +24,7 @@ Three cases were left at first, and are fixed:
   whenever their seqnos differ.
 - `cited_again_loses_lost_artifacts`: each side had given a remote record a number of its own, and only those of changed records were mapped.
 
-**Test.** tests/simulation/test_folder_forks.py, and `test_a_restore_has_all_that_its_inputs_held`.
+**Test.** tests/simulation/restores/test_folder_forks.py, and `test_a_restore_has_all_that_its_inputs_held`.
 
 **Cost.** A record that only registrations or upserts have set stores about 20 bytes more. A restore reads records that
 changed on both sides once more, and keeps the united ones in memory.

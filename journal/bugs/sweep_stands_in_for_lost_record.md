@@ -17,6 +17,6 @@ write of its text clears. A lost redaction gets that flag when it is registered,
 ones await such a record. A first try looked up each build's parents in the log, which covered only redactions. The catalog now lists the flagged
 records, so other builds pay nothing. A record's first text waits for the bundle, as its first subjects do. Facts of 0.3.0 say nothing of text.
 
-**Test.** tests/simulation/test_swept_records.py, and `test_a_record_that_holds_nothing_is_not_expired_for_lacking_a_key`.
+**Test.** tests/simulation/outside_stores/test_swept_records.py, and `test_a_record_that_holds_nothing_is_not_expired_for_lacking_a_key`.
 
 **Cost.** One more build when an empty record gains text, and one more refusal of `expire`.

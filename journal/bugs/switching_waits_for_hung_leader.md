@@ -13,6 +13,6 @@ left in the old bundle even with no snapshots, so that there is something to wri
 A move with `--abandon` had the same gap while it tried the new places. [Each step of that](abandon_fails_on_slow_bucket.md) now fails
 after 25 s, and the role passes on.
 
-**Tests.** `tests/simulation/test_hung_moves.py`.
+**Tests.** `tests/simulation/snapshots/test_hung_moves.py`.
 
 **Cost.** Erasures wait about 30 s for the role to pass on. An `--abandon` that fails so must be repeated.

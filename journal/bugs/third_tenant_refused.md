@@ -6,5 +6,5 @@
   while the store made only those two wait.
 - **Options.** Making all wait would still fail them after 2 s. A few bits for each tenant would fail some by chance.
 - **Fix.** The board has 64 cells for each shard, one for each tenant that is hiding.
-- **Tests.** `test_a_third_tenant_goes_on_while_two_hide_a_person_each` and `test_the_board_misses_no_tenant_that_hides_however_many_do`.
+- **Tests.** `test_a_third_tenant_goes_on_while_two_hide_a_person_each` and `test_the_shared_counters_miss_no_tenant_that_hides_however_many_do`.
 - **Cost.** None while nobody is being hidden. If over 64 tenants of one shard hide over 8,192 records each at once, the gate still shuts for all.

@@ -11,6 +11,6 @@ after that, and noted its trouble anew. Only another snapshot or another leader 
 **Fix.** A step whose snapshot has ended meanwhile leaves no trouble.
 
 **Test.** `test_a_step_that_fails_after_its_snapshot_has_ended_leaves_no_trouble_behind` in
-`tests/simulation/test_snapshot_schedule.py`.
+`tests/simulation/snapshots/test_snapshot_schedule.py`.
 
 **Cost.** None.

@@ -27,7 +27,7 @@ keeps the entries before the stray one in `control/kept`, and reads them back.
 The same came of a stray entry that etcd committed only after the nodes had taken the bundle's (`03_trusted_nodes_restart_forever.py`). No
 node's log had it, so the first append met a fork. A trusted node that has yet to start now replaces that entry too, and forgets nothing.
 
-**Tests.** `tests/simulation/test_stray_entries.py`, and `test_only_the_last_entry_is_replaced`.
+**Tests.** `tests/simulation/control_log/test_stray_entries.py`, and `test_only_the_last_entry_is_replaced`.
 
 **Cost.** A node that starts while the bundle hangs waits 3 s longer. With a stray entry each node holds its log in memory and writes it once more, and all
 replicas are compared.

@@ -24,7 +24,7 @@ Until all have, the tenant's gate is closed, its records take no write, its rang
 that an owner which was given up then kept its snapshot's older versions, and the only newer copies were destroyed. Versions are now
 compared, unless the owner's record is erased. The first shard never takes a range, so no lineage holds the number that is replaced.
 
-**Tests.** `tests/simulation/test_trusted_spreads.py`
+**Tests.** `tests/simulation/upgrades/test_trusted_spreads.py`
 
 **Cost.** A new command in the log. After every trusted start, also on current folders, such a tenant waits until each of its shards
 takes writes, and until the owners have room. So if one of its shards is lost, all of it waits for the `give-up`. Snapshots wait too,

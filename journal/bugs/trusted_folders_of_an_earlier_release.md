@@ -17,6 +17,6 @@ A node with no log at all is not refused, since that says nothing of its replica
 **Left.** The check does not fire if the earlier release logged nothing after the backup, or if a peer or an outside etcd
 supplies the entries. Since then, [the pass at the upgrade](../upgrade-pass.md) logs those subjects.
 
-**Tests.** The two of folders in `tests/simulation/test_unlogged_subjects.py`.
+**Tests.** The two of folders in `tests/simulation/upgrades/test_unlogged_subjects.py`.
 
 **Cost.** A cluster whose only copy is such a backup, with no snapshot, cannot be started beside its bundle.

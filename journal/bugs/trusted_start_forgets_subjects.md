@@ -8,10 +8,10 @@ whether it was open then or came later, completed and left those records. The bu
 **Cause.** The door gave logged subjects back only in a shard that was loaded from a snapshot.
 
 **Fix.** The state notes the last trusted start, and the door gives back what was logged before it. Each replica admits again the
-stored records that lack such a subject, after every load and when it applies such a start (`shard/regaining.py`). Until then it
+stored records that lack such a subject, after every load and when it applies such a start (`shard/restore_subjects.py`). Until then it
 neither answers, signs nor counts exactly. It keeps the seqnos: new ones would beat the newer versions of a holder that returns.
 
-**Tests.** `tests/simulation/test_trusted_folders.py`.
+**Tests.** `tests/simulation/upgrades/test_trusted_folders.py`.
 
 **Cost.** None in a cluster that was never started so. In one that was, every write and every load looks its records up in the log, as
 after a restore, and a load does so twice. At each such start all replicas pause for that, also if the folder was current. A change of

@@ -15,7 +15,7 @@ record that they lack, and a later start from newer folders then served that rec
 logged decides, and the state lists every such start. A bare majority with an old disk did the same, as reading and then the simulation
 showed. So a subject is spared only if no loss of any kind came between its entry and that start.
 
-**Tests.** The last five in `tests/simulation/test_trusted_folders.py`.
+**Tests.** The last five in `tests/simulation/upgrades/test_trusted_folders.py`.
 
 **Cost.** A trusted start waits until the ledger has read the node's log.
 

@@ -28,7 +28,7 @@ defaults are shared when DIR is a network folder, as in `efface chaos`, and an a
 present (N4), and the same holds for a backup that includes the bundle. After a power cut a bare majority cannot tell that from
 its own disks either, so it waits for one more node (N53).
 
-**Tests.** `tests/simulation/test_separate_machines.py`.
+**Tests.** `tests/simulation/control_log/test_separate_machines.py`.
 
 **Cost.** A cluster's first tenant waits until the bundle is begun. No node joins while the bundle is away, unless it may do
 without. A new node's first start takes one more entry.

@@ -11,7 +11,7 @@ counts, previews and job inputs.
 **Fix.** It holds back every change of a record or an artifact, and keeps the version before it for readers.
 [The design](../shown-writes.md) has the options.
 
-**Tests.** `tests/simulation/test_shown_writes.py` and `models/shown.py`. Every schedule of the simulation now checks that
+**Tests.** `tests/simulation/reads/test_shown_writes.py` and `models/shown.py`. Every schedule of the simulation now checks that
 the highest version that a reader got is still there when the cluster has settled.
 
 **Cost.** An update, an artifact or a job's result takes one more round trip before its reply, as a new record did. Each

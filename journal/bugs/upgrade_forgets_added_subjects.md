@@ -18,6 +18,6 @@ upgrade and none of them can be read, the restore is refused before it claims an
 **Left.** If no later snapshot was taken or kept, nothing knows of the change. A `give-up` that falls back on such a snapshot
 does not compare. Both were ended later by [the pass at the upgrade](../upgrade-pass.md).
 
-**Tests.** `tests/simulation/test_unlogged_subjects.py`.
+**Tests.** `tests/simulation/upgrades/test_unlogged_subjects.py`.
 
 **Cost.** Such a restore reads the heads of all snapshots twice, and keeps each record's key and subjects in memory. `LogSubjects` has one more field.

@@ -12,6 +12,6 @@ anything, an error is logged and the whole file is overwritten.
 
 **Not chosen.** Overwriting every emptied file again, which would double those writes.
 
-**Tests.** `tests/simulation/test_freed_blocks.py`.
+**Tests.** `tests/simulation/erasure/test_freed_blocks.py`.
 
 **Cost.** One more `fdatasync` for each file that a verification judges, nearly always of a clean file, and one read of each emptied file. It was not timed.

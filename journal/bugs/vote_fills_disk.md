@@ -13,7 +13,7 @@ every majority of the nodes holds a majority of the voters, wherever the votes a
 the room that a copy had yet to take counted as spare.
 
 **Tests.** `test_a_dead_voter_of_four_nodes_keeps_its_vote_until_another_has_room_for_etcd` and `test_a_vote_does_not_take_the_room_of_a_copy`
-in `tests/simulation/test_full_disks.py`. `test_a_vote_goes_to_a_nearly_full_disk_only_if_a_majority_of_the_nodes_may_need_it` replaces a test
+in `tests/simulation/availability/test_full_disks.py`. `test_a_vote_goes_to_a_nearly_full_disk_only_if_a_majority_of_the_nodes_may_need_it` replaces a test
 that asked for the old choice on four nodes; it now asks for it on eleven, and after a removal. The run on real nodes refused no write after the fix.
 
 **Cost.** While the only node without a vote is nearly full, an even cluster no longer outlasts the loss of half its nodes, one after

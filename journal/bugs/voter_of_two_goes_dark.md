@@ -16,7 +16,7 @@ A dead one is dropped once a spare has copied them, and two nodes have no spare.
 **Fix.** Neither of two replicas is ever dropped, and a new primary merges every trusted one. So a record that the voter shows
 stays, unless its disk is lost. A cluster of two does not survive that.
 
-**Tests.** The two `test_of_two_nodes_` tests in `tests/simulation/test_uncommitted_records.py`.
+**Tests.** The two `test_of_two_nodes_` tests in `tests/simulation/restores/test_uncommitted_records.py`.
 
 **Wrong guess.** That the other would need a new rule to take the record. Its test passed without one.
 

@@ -14,6 +14,6 @@
   We cannot prove that this was the stall of that run.
 - **Fix.** A node whose last three appends were late takes the store for slow. It then acts as a slow node does: it gives the appender 2 s, and hands its
   proposals back. One prompt append ends that, and so do 10 s without any. A longer patience for everybody would delay each failover.
-- **Test.** `tests/simulation/test_slow_control_store.py`. Without the fix, 128 appends lose and 33 win.
+- **Test.** `tests/simulation/availability/test_slow_control_store.py`. Without the fix, 128 appends lose and 33 win.
 - **Cost.** While etcd is slow, a frozen appender is given up after 2 s in place of 0.4 s.
 - **Left.** If appends take over 2 s, the nodes still race. A proposal lives for only 5 s.

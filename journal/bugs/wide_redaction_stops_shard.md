@@ -13,6 +13,6 @@ the redaction names it, so a redaction that is then abandoned leaves nothing tha
 Refusing the write would not have freed a shard that is stuck already; this way its next primary finishes the redaction.
 [Every other proposer](../entry-sizes.md) was checked, and [such a stall now shows](../stalled-work.md).
 
-**Test.** `tests/simulation/test_entry_sizes.py`
+**Test.** `tests/simulation/erasure/test_entry_sizes.py`
 
 **Cost.** A redaction that keeps over 4,000 subjects takes one more entry for each 4,096. No format changes.

@@ -8,7 +8,7 @@
   that are set aside and the check of the limit all go this way.
   The whole still takes as long, and must fit the 12 s of a call. So a post is refused if the sum passes 250 million.
 - **Weighed.** A limit alone, low enough for one step, would refuse a digest of saved answers.
-- **Tests.** The last three in `tests/simulation/test_inherited_lineage.py`.
+- **Tests.** The last three in `tests/simulation/lineage/test_inherited_lineage.py`.
 - **Cost.** Each step sorts what it has so far again. A sum of 250 to 600 million was stored before, after a stall of 5 to 12 s.
 - **Left.** Parents that are posted in the same call count towards the sum only in a tenant of over a million items.
 - **Since then.** [Citations](../lineage-depth.md) have replaced the union, and the limits have gone with it.

@@ -10,6 +10,6 @@ that the second try used.
 **Fix.** Each read returns its own result, so a try shares nothing with another. The other callers of `across_moves` were
 read, and share nothing.
 
-**Test.** `tests/simulation/test_hit_meta.py` searches with `meta` during a spread. [The second read has since gone.](../pages.md)
+**Test.** `tests/simulation/reads/test_hit_meta.py` searches with `meta` during a spread. [The second read has since gone.](../pages.md)
 
 **Cost.** Nothing that was measured.

@@ -7,7 +7,7 @@
 
 A primary counted a member's silence in the loop that also probed for spares, and each probe of a silent node took 0.4 s. So with
 one member gone, the eight ticks that find the next took 5.2 s and not 2. With the first 2.5 s that makes 7.7. We found it by
-reading, and `tests/simulation/test_slow_members.py` holds the limit. The count now has its own loop.
+reading, and `tests/simulation/availability/test_slow_members.py` holds the limit. The count now has its own loop.
 
 `experiments/benchmarks/failover.py --cluster` then ran on machines of 3 cores, with TLS and real power loss, beside 3,500 searches, 600 chunk
 writes and 10 erasures a second from `sick_node.py`. That load moves to the survivors. The hub was always among the victims.

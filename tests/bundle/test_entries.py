@@ -6,13 +6,13 @@ from msgspec.structs import replace
 
 from efface.bundle.entries import Changes, seal_entry, unfolded
 from efface.bundle.envelopes import Envelope, public_key_of
-from efface.bundle.facts import Binder
 from efface.bundle.recovery_log.reading import Entries
 from efface.bundle.recovery_log.segments import Entry
+from efface.bundle.recovery_records import RecoveryManifest
 from efface.bundle.sealing import new_key
 
 SECRET, SIGNING = new_key(), Ed25519PrivateKey.from_private_bytes(new_key())
-BINDER = Binder(entry_keys={public_key_of(SECRET): SECRET}, folded=(0, 5, 2))
+RECOVERY_MANIFEST = RecoveryManifest(entry_keys={public_key_of(SECRET): SECRET}, folded=(0, 5, 2))
 
 
 def entry(number: int, saved: int = 0, term: int = 5, is_whole: bool = True) -> Entry:
@@ -36,5 +36,5 @@ def entry(number: int, saved: int = 0, term: int = 5, is_whole: bool = True) -> 
     ids=["folded", "overtaken", "cut off", "in two", "lost", "first lost", "renumbered", "another's", "damaged"],
 )
 async def test_it_tells_an_entry_that_is_lost_from_one_that_never_counted(entries, items, is_whole):
-    found = await unfolded(Entries(entries, True), BINDER)
+    found = await unfolded(Entries(entries, True), RECOVERY_MANIFEST)
     assert ([each.items for each in found.changes], found.is_whole) == (items, is_whole)

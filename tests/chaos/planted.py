@@ -19,7 +19,7 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.state import ClusterState
 from efface.erasure.ledger import Ledger
 from efface.placement import plan
-from efface.placement.overseer import Overseer
+from efface.placement.controller import Controller
 from efface.shard.replica import Replica
 from tests.simulation.planted import BUGS
 
@@ -29,8 +29,8 @@ async def _at_once(*_: object) -> None:
 
 
 def _always_healthy() -> None:
-    describe = Overseer.describe
-    mock.patch.object(Overseer, "describe", lambda self: replace(describe(self), healthy=True)).start()
+    describe = Controller.describe
+    mock.patch.object(Controller, "describe", lambda self: replace(describe(self), healthy=True)).start()
 
 
 def _nobody_abandoned() -> None:

@@ -1,4 +1,4 @@
-"""Damage excuses a revocation only when it takes the disk's newest stamp."""
+"""Damage excuses a revocation only when it takes the disk's newest rollback counter."""
 
 import random
 
@@ -6,7 +6,7 @@ import pytest
 
 from efface.base.config import layout, settings
 from efface.chaos.disks import Disk
-from efface.chaos.history import STAMP_LOST
+from efface.chaos.history import ROLLBACK_COUNTER_LOST
 from efface.cluster.etcd.notes import SLOT_BYTES, Notebook, memory_path, notes_path
 
 
@@ -16,8 +16,8 @@ async def test_only_the_newest_slot_dates_the_disk(tmp_path, offset, lost):
     disk = Disk(tmp_path / "disk")
     config = settings.load(tmp_path / "cluster" / "n1", disk.data)
     notebook = Notebook(config)
-    for stamp in (1, 2):
-        await notebook.save(stamp)
+    for rollback_counter in (1, 2):
+        await notebook.save(rollback_counter)
     memory_path(config.cluster_id, "n1").unlink()
 
     def flip(_):
@@ -26,4 +26,4 @@ async def test_only_the_newest_slot_dates_the_disk(tmp_path, offset, lost):
         notes_path(config).write_bytes(data)
         return "etcd/notes"
 
-    assert (STAMP_LOST in disk.harm(flip, random.Random(0))) == lost
+    assert (ROLLBACK_COUNTER_LOST in disk.harm(flip, random.Random(0))) == lost

@@ -17,7 +17,7 @@ import pytest
 from efface import AsyncClient, Client
 from efface.base import latency
 from efface.client import PartlyRefused, Refused, Unavailable, encoding, session
-from efface.client.lookout import Lookout
+from efface.client.node_health import NodeHealth
 
 HITS = {"hits": [], "partial": False, "cached": False}
 
@@ -75,10 +75,10 @@ def test_a_bad_node_is_passed_over(node, connect, monkeypatch, fault):
 
 @pytest.mark.usefixtures("equally_quick")
 def test_a_node_that_hung_up_is_left_alone_for_a_while(node, connect, monkeypatch):
-    monkeypatch.setattr("efface.client.lookout.SHUN_S", 600)
+    monkeypatch.setattr("efface.client.node_health.SHUN_S", 600)
     bad, good = node(lambda _: b""), node(lambda _: (200, HITS))
     client = connect(urls=[bad.url, good.url], token="t")
-    with patch.object(Lookout, "shun", autospec=True, side_effect=Lookout.shun) as shun:
+    with patch.object(NodeHealth, "shun", autospec=True, side_effect=NodeHealth.shun) as shun:
         search_until(client, lambda: shun.called)  # the loss of a kept connection is not yet the node's fault
     asked = len(bad.requests)
     assert asked <= 2  # on the connection that its probe left open, and on a new one
@@ -88,8 +88,8 @@ def test_a_node_that_hung_up_is_left_alone_for_a_while(node, connect, monkeypatc
 
 
 def test_no_call_goes_to_a_silent_node_until_it_answers_a_probe(node, connect, monkeypatch):
-    monkeypatch.setattr("efface.client.lookout.CONNECT_TIMEOUT_S", 0.5)
-    monkeypatch.setattr("efface.client.lookout.PROBE_GAP_S", 0)
+    monkeypatch.setattr("efface.client.node_health.CONNECT_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("efface.client.node_health.PROBE_GAP_S", 0)
     silent, good = node(lambda _: (200, HITS)), node(lambda _: (200, HITS))
     silent.frozen = True
     client = connect(urls=[silent.url, good.url], token="t")

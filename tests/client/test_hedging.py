@@ -128,7 +128,8 @@ def test_overloaded_replicas_are_not_asked_again_through_other_nodes(node, conne
         return 200, HITS
 
     monkeypatch.setattr(latency, "LONGEST_HEDGE_S", latency.LEAST_HEDGE_S)
-    monkeypatch.setattr("efface.client.lookout.Lookout.doubt", lambda *_: None)  # which a crowded machine would cause
+    # This is what a crowded machine would cause.
+    monkeypatch.setattr("efface.client.node_health.NodeHealth.doubt", lambda *_: None)
     client, (*replicas, other) = cluster(node, connect, 3)
     tries = itertools.count(1)
     for each in *replicas, other:
@@ -236,9 +237,9 @@ async def test_a_write_waits_for_the_probe_of_a_node_in_doubt_rather_than_join_a
     scripted = [node(lambda _: problem(403)) for _ in range(2)]
     async with AsyncClient(urls=[each.url for each in scripted], token="t") as client:
         router, _ = client._session._routing()
-        (crowded, free), lookout = router.nodes, router._lookout
+        (crowded, free), node_health = router.nodes, router._node_health
         router.under_way["write"][crowded].update(range(routing.CROWDED))
         for _ in range(4):
-            lookout.doubt(time.monotonic())
-            lookout.heard(crowded)
+            node_health.doubt(time.monotonic())
+            node_health.heard(crowded)
             assert await router.choose(None, (), "write") is free

@@ -1,4 +1,6 @@
-"""The scenes of tests/simulation/test_last_copies.py on real nodes: `python -m tests.cluster.last_copies [SCENE]`.
+"""The scenes of tests/simulation/replication/test_last_copies.py on real nodes.
+
+    python -m tests.cluster.last_copies [SCENE]
 
 Each takes about a minute, and some race with a copy, so they are no part of the test suite.
 """
@@ -184,7 +186,7 @@ def revoked_replica(stage):
 
 
 def emptied_spare(stage):
-    """It loses its folder during a regrouping."""
+    """It loses its folder during a merge of partial replicas."""
     spare = stage.lose_the_third()
     stage.write_ballast()
     stage.write(*(late := [f"late{n}" for n in range(8)]))

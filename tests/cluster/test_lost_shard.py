@@ -2,9 +2,9 @@
 
 from efface import Client
 from efface.api.schemas import Chunk, Record
-from efface.bundle.facts import binder_of
+from efface.bundle.recovery_records import manifest_of
 from efface.node.local import LocalCluster
-from efface.shard.facts.completeness import AGAIN_S
+from efface.shard.recovery.completeness import AGAIN_S
 from tests.cluster.test_membership import command
 from tests.cluster.traffic import wait_for
 
@@ -21,8 +21,8 @@ def test_a_lost_shard_holds_up_no_other_tenant_and_comes_back_by_itself(tmp_path
 
         for url in homes["t0"]:
             cluster.kill(cluster.urls.index(url))
-        binder = tmp_path / "recovery/bundle" / binder_of(0)
-        aside = binder.rename(tmp_path / "aside")  # so that the shard stays lost
+        manifest = tmp_path / "recovery/bundle" / manifest_of(0)
+        aside = manifest.rename(tmp_path / "aside")  # so that the shard stays lost
         erasing = {tenant: client.erase(tenant, "ann") for tenant in tenants}
         neighbours = [tenant for tenant in tenants if homes[tenant] & homes["t0"] and homes[tenant] != homes["t0"]]
         assert neighbours
@@ -30,7 +30,7 @@ def test_a_lost_shard_holds_up_no_other_tenant_and_comes_back_by_itself(tmp_path
             erasing[tenant].wait(60)
         assert "lost shard (0)" in client.erasure(erasing["t0"].ids[0]).waiting_on[0].reason
 
-        aside.rename(binder)
+        aside.rename(manifest)
         erasing["t0"].wait(60 + AGAIN_S)
         assert sorted(hit.record for hit in client.search("t0", text="word").hits) == ["bob", "late"]
 

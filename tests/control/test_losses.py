@@ -7,7 +7,7 @@ from efface.cluster.control.holders import SAME_HISTORY, Doubt
 from tests.placement.model import apply, founded
 
 NODES = ("n1", "n2", "n3")
-LAST, LEAPT = 1000, 1000 + 2 * SAME_HISTORY  # the lost disk's last stamp, and that of its replacement
+LAST, LEAPT = 1000, 1000 + 2 * SAME_HISTORY  # the lost disk's last rollback counter, and that of its replacement
 
 
 def running():
@@ -29,18 +29,18 @@ def filled(*nodes):
     return lambda state: apply(state, c.Configure(0, state.shards[0].epoch, nodes[0], nodes, (), ()))
 
 
-EMPTY = start(is_blank=True, lacks=(0,), lost_stamp=LAST)
-OLD = start(is_blank=True, stamp=LAST - 1, lost_stamp=LAST)
-NO_FOLDER = start(is_blank=True, lacks=(0,), stamp=LAST)
-LOST_DISK = start(is_blank=True, stamp=LAST, lost_stamp=LEAPT)
+EMPTY = start(is_blank=True, lacks=(0,), lost_counter=LAST)
+OLD = start(is_blank=True, rollback_counter=LAST - 1, lost_counter=LAST)
+NO_FOLDER = start(is_blank=True, lacks=(0,), rollback_counter=LAST)
+LOST_DISK = start(is_blank=True, rollback_counter=LAST, lost_counter=LEAPT)
 damage = logged(c.Suspect(0, "n1", lacks_items=True))
 
 # The events; whether n1 then lacks something; and whether the disk or folder that it lost would still be taken back.
 HISTORIES = {
-    "a plain restart": ([start(stamp=LAST)], False, False),
+    "a plain restart": ([start(rollback_counter=LAST)], False, False),
     "an empty disk": ([EMPTY], True, True),
     "an empty disk in a node that holds no replica": ([start("n4", is_blank=True, lacks=(0,))], False, False),
-    "an empty disk that restarts with some files": ([EMPTY, start(stamp=LEAPT)], True, True),
+    "an empty disk that restarts with some files": ([EMPTY, start(rollback_counter=LEAPT)], True, True),
     "an old disk": ([OLD], True, True),
     "the lost disk returns": ([EMPTY, LOST_DISK], False, False),
     "the lost disk returns after an old one": ([OLD, LOST_DISK], False, False),
@@ -51,9 +51,9 @@ HISTORIES = {
         False,
     ),
     "the folder of replicas is gone": ([NO_FOLDER], True, True),
-    "the folder of replicas returns": ([NO_FOLDER, start(stamp=LAST + 1)], False, False),
+    "the folder of replicas returns": ([NO_FOLDER, start(rollback_counter=LAST + 1)], False, False),
     "damaged files": ([damage], True, False),
-    "damaged files, and a restart": ([damage, start(stamp=LAST)], True, False),
+    "damaged files, and a restart": ([damage, start(rollback_counter=LAST)], True, False),
     "damaged files, and a load that finds them whole": (
         [damage, logged(c.Suspect(0, "n1", lacks_items=False))],
         False,

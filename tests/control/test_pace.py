@@ -20,7 +20,7 @@ from efface.base.pace import (
     at_callers_pace,
     in_thread,
 )
-from efface.node.context import BOARD_BYTES
+from efface.node.context import SHARED_COUNTERS_BYTES
 from tests.simulation.loop import VirtualLoop
 
 STORES, STEPS, STEP_S = 8, 1000, 0.002
@@ -31,11 +31,11 @@ class Node:
     """Each store's steps pass as waits, as if it had a core of its own."""
 
     def __init__(self, busy, cores=STORES / CORES_SHARE):
-        self.board = SharedCounters(bytearray(BOARD_BYTES), workers=2)
+        self.counters = SharedCounters(bytearray(SHARED_COUNTERS_BYTES), workers=2)
         for worker in range(2):
-            self.board.set_load(worker, ServerLoad(busy))
+            self.counters.set_load(worker, ServerLoad(busy))
         self.cpu_s = [0.0] * (STORES + 1)
-        self.paces = [Pace(self.board, n, STORES, cores, lambda n=n: self.cpu_s[n]) for n in range(STORES + 1)]
+        self.paces = [Pace(self.counters, n, STORES, cores, lambda n=n: self.cpu_s[n]) for n in range(STORES + 1)]
 
     async def work(self, slot, others_s=0.0, wait_s=0.0):
         for _ in range(STEPS):
@@ -88,9 +88,9 @@ def test_the_coordinator_and_all_kinds_of_work_share_one_allowance():
 
 @pytest.mark.parametrize(("thread_s", "waits_s"), [(0.025, 0.8), (60, MOST_OWED_S)])
 def test_later_work_waits_until_a_thread_s_time_is_paid_for_up_to_a_limit(monkeypatch, thread_s, waits_s):
-    board, loop, clock = SharedCounters(bytearray(BOARD_BYTES), workers=1), VirtualLoop(), [0.0]
-    board.set_load(0, ServerLoad(1.0))
-    pace = Pace(board, 0, 1, 1, lambda: 0.0)
+    counters, loop, clock = SharedCounters(bytearray(SHARED_COUNTERS_BYTES), workers=1), VirtualLoop(), [0.0]
+    counters.set_load(0, ServerLoad(1.0))
+    pace = Pace(counters, 0, 1, 1, lambda: 0.0)
     monkeypatch.setattr(time, "thread_time", lambda: clock[0])
 
     def start(work):
@@ -123,8 +123,8 @@ async def test_a_failure_of_what_the_work_awaits_reaches_the_work():
 
 @pytest.mark.parametrize("after_s", [0.0105, 0.05, 0.1])
 def test_work_that_is_cancelled_gives_back_its_lock_even_from_a_rest(after_s):
-    board = SharedCounters(bytearray(BOARD_BYTES), workers=1)
-    board.set_load(0, ServerLoad(1.0))
+    counters = SharedCounters(bytearray(SHARED_COUNTERS_BYTES), workers=1)
+    counters.set_load(0, ServerLoad(1.0))
     loop, lock = VirtualLoop(), asyncio.Lock()
 
     async def work():
@@ -133,7 +133,7 @@ def test_work_that_is_cancelled_gives_back_its_lock_even_from_a_rest(after_s):
                 await asyncio.sleep(0.01)
 
     async def cancel():
-        task = asyncio.create_task(Pace(board, 0, 1, 1, itertools.count(0, 0.01).__next__).run(work()))
+        task = asyncio.create_task(Pace(counters, 0, 1, 1, itertools.count(0, 0.01).__next__).run(work()))
         await asyncio.sleep(after_s)
         assert lock.locked()
         task.cancel()

@@ -1,4 +1,4 @@
-"""The ring and the sieve may fail to answer at any time, but never answer wrongly."""
+"""The ring and the tombstone filter may fail to answer at any time, but never answer wrongly."""
 
 import asyncio
 import random
@@ -10,7 +10,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.indexing import Indexing
 from efface.cluster.control.local_log import LocalLog, Tombstones
 from efface.cluster.control.ring import Ring
-from efface.cluster.control.sieve import Sieve
+from efface.cluster.control.tombstone_filter import TombstoneFilter
 from efface.engine.heads import keys_in
 
 rng = random.Random(1)
@@ -23,9 +23,12 @@ def digests(count):
 class Node:
     def __init__(self, memory_bytes, db=None):
         self.db, memory = db or apsw.Connection(":memory:"), memoryview(bytearray(memory_bytes))
-        self.sieve, self.read_sieve = Sieve(memory), Sieve(memory)
-        self.log, self.reader = LocalLog(self.db, self.sieve), Tombstones(self.db, self.read_sieve)
-        self.indexing = Indexing(self.log, self.sieve)
+        self.tombstone_filter, self.read_tombstone_filter = TombstoneFilter(memory), TombstoneFilter(memory)
+        self.log, self.reader = (
+            LocalLog(self.db, self.tombstone_filter),
+            Tombstones(self.db, self.read_tombstone_filter),
+        )
+        self.indexing = Indexing(self.log, self.tombstone_filter)
 
     def append(self, command):
         entry = c.Entry(c.FORMAT, self.log.tip().position + 1, b"", 0, 0, [command])
@@ -47,7 +50,7 @@ def test_the_ring_gives_an_entry_as_it_was_or_not_at_all():
         assert all(reader.get(at) in (None, entries.get(at)) for at in range(position + 200))
 
 
-async def test_look_ups_are_exact_before_the_sieve_is_filled_while_it_grows_and_when_it_is_full():
+async def test_look_ups_are_exact_before_the_tombstone_filter_is_filled_while_it_grows_and_when_it_is_full():
     node, first = Node(4 << 10), {}
 
     def check():
@@ -58,22 +61,22 @@ async def test_look_ups_are_exact_before_the_sieve_is_filled_while_it_grows_and_
 
     for round_ in range(12):
         node = Node(4 << 10, node.db) if round_ == 6 else node
-        growing = asyncio.ensure_future(node.indexing.grow_sieve())
+        growing = asyncio.ensure_future(node.indexing.grow_tombstone_filter())
         while not growing.done():
             some = [*digests(150), *rng.sample(list(first), min(len(first), 5))]
             first = dict.fromkeys(some, node.erase(some)) | first
             check()
             await asyncio.sleep(0)
         check()
-    assert len(first) > 2000 and not node.sieve.is_crowded
+    assert len(first) > 2000 and not node.tombstone_filter.is_crowded
 
 
 async def test_few_look_ups_reach_the_database_however_many_tombstones_there_are():
     before = Node(0)
     before.erase(digests(30_000))
     node = Node(64 << 10, before.db)  # a thousandth of both a node's memory and ten years' tombstones
-    await node.indexing.grow_sieve()
-    assert len(node.read_sieve.sift(digests(20_000))[1]) < 140
+    await node.indexing.grow_tombstone_filter()
+    assert len(node.read_tombstone_filter.sift(digests(20_000))[1]) < 140
     position = node.erase(recent := digests(1))
     with patch.object(node.reader, "_db", None):
         assert node.reader.among(recent, position) == set(recent) and not node.reader.among(recent, position - 1)

@@ -14,8 +14,8 @@ from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Rec
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog, Tombstones
 from efface.cluster.control.model import Tenant
-from efface.cluster.control.sieve import Sieve
 from efface.cluster.control.state import ClusterState
+from efface.cluster.control.tombstone_filter import TombstoneFilter
 from efface.engine.door import Door
 from efface.engine.index.arena import create_arena
 from efface.engine.index.reader import IndexReader
@@ -27,7 +27,7 @@ from efface.engine.query import Query
 from efface.engine.slice import EngineContext, Slice
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.reader import ChunkReader
-from efface.node.context import BOARD_BYTES
+from efface.node.context import SHARED_COUNTERS_BYTES
 from tests.fakes.disk import MemoryDisk
 from tests.storage.samples import digest
 
@@ -56,16 +56,18 @@ def child(name: str, parent: Item) -> Item:
 class Rig:
     def __init__(self, key: bytes | None = None) -> None:
         db, self.disk, self.failures = apsw.Connection(":memory:"), MemoryDisk(), []
-        sieve = Sieve(memoryview(bytearray(64 << 10)))
-        sieve.clear(0)
-        sieve.publish()
-        self._log, self.state = LocalLog(db, sieve), ClusterState(tenants={TENANT: Tenant(b"")})
+        tombstone_filter = TombstoneFilter(memoryview(bytearray(64 << 10)))
+        tombstone_filter.clear(0)
+        tombstone_filter.publish()
+        self._log, self.state = LocalLog(db, tombstone_filter), ClusterState(tenants={TENANT: Tenant(b"")})
         self._arena = create_arena(1, 1, 64)
         self._reader = IndexReader(self._arena, 0, ChunkReader(self.disk, Cipher(key)))
-        board = SharedCounters(bytearray(BOARD_BYTES), 1)
-        env = SimpleNamespace(disk=self.disk, metrics=Counter(), board=board, digests=Digests(bytes(32)), node="n1")
+        counters = SharedCounters(bytearray(SHARED_COUNTERS_BYTES), 1)
+        env = SimpleNamespace(
+            disk=self.disk, metrics=Counter(), counters=counters, digests=Digests(bytes(32)), node="n1"
+        )
         env.pace = SimpleNamespace(run=lambda work: work)
-        heap, self.door = IndexHeap(self._arena, 0, self.disk.run), Door(self.state, Tombstones(db, sieve))
+        heap, self.door = IndexHeap(self._arena, 0, self.disk.run), Door(self.state, Tombstones(db, tombstone_filter))
         context = EngineContext(
             env, self.state, self.door, Cipher(key), heap, "shards", lambda _: None, lambda *f: self.failures.append(f)
         )

@@ -8,7 +8,7 @@ from efface.engine.list_numbers import write_list_numbers
 from efface.engine.loading import read_content
 from efface.engine.query import Query
 from efface.engine.slice import Copied
-from efface.engine.storage import parcels
+from efface.engine.storage import raw_batches
 from efface.engine.view import PeerView
 from tests.engine.rig import Rig
 from tests.engine.test_start import leftovers, settle
@@ -47,11 +47,11 @@ async def filled() -> Rig:
 
 @pytest.mark.parametrize("has_axis_early", [False, True])
 async def test_a_copy_reads_no_vector_back_for_an_axis_until_it_ends(monkeypatch, has_axis_early):
-    monkeypatch.setattr(parcels, "PARCEL_BYTES", 150_000)
+    monkeypatch.setattr(raw_batches, "RAW_BATCH_BYTES", 150_000)
     sender, receiver = await filled(), Rig()
     [part] = receiver.slice.index._parts
-    async for parcel in PeerView(sender.slice).parcels():
-        receiver.slice.admit(Copied(parcel, 3 * RECORDS))
+    async for raw_batch in PeerView(sender.slice).raw_batches():
+        receiver.slice.admit(Copied(raw_batch, 3 * RECORDS))
         if has_axis_early:
             await read_content(receiver.slice)
         await settle(receiver)

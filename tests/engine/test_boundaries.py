@@ -47,8 +47,8 @@ ONLY = {
     "segment_store.put": {"engine/slice:admit"},
     "segment_store.put_new": {"engine/slice:admit"},
     "Contents": {"engine/slice:__init__"},
-    "segment_store.put_parcel": {"engine/slice:_admit_parcel"},
-    "enter_framed": {"engine/slice:_admit_parcel", "engine/loading:_enter_framed"},
+    "segment_store.put_raw_batch": {"engine/slice:_admit_raw_batch"},
+    "enter_framed": {"engine/slice:_admit_raw_batch", "engine/loading:_enter_framed"},
     "enter_loaded": {"engine/loading:_enter_read", "engine/loading:_withhold_orphans"},
     "enter_renewed": {"engine/renewing:renew_some"},
     "slice_.show": {"engine/confirming:confirm", "engine/confirming:confirm_at_once"},
@@ -77,7 +77,7 @@ def test_only_a_verifier_gives_a_verdict():
 
 def test_only_writers_read_a_slice_without_a_view():
     modules = {caller.partition(":")[0] for name in ("stored", "copies") for caller in callers_of(f"slice_.{name}")}
-    writers = "engine/", "shard/writes/", "shard/jobs/", "shard/spread/", "shard/facts/", "shard/retention/expiring"
+    writers = "engine/", "shard/writes/", "shard/jobs/", "shard/spread/", "shard/recovery/", "shard/retention/expiring"
     assert all(module.startswith(writers) for module in modules)
 
 

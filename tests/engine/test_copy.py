@@ -1,4 +1,6 @@
-"""A slice of wide vectors is copied in parcels: under the receiver's key, through its door, and with nothing dead."""
+"""A slice of wide vectors is copied in raw batches: under the receiver's key, through its door, and
+with nothing dead.
+"""
 
 import numpy as np
 import pytest
@@ -9,7 +11,7 @@ from efface.engine.loading import read_content
 from efface.engine.purge import purge
 from efface.engine.query import Query
 from efface.engine.slice import Copied
-from efface.engine.storage import parcels
+from efface.engine.storage import raw_batches
 from efface.engine.view import PeerView
 from tests.engine.rig import Rig, artifact
 from tests.engine.test_start import RECORDS, VECTORS, fill, leftovers, recall, settle, state, wide
@@ -18,7 +20,7 @@ from tests.storage.samples import digest
 
 @pytest.fixture
 async def pair(monkeypatch):
-    monkeypatch.setattr(parcels, "PARCEL_BYTES", 150_000)
+    monkeypatch.setattr(raw_batches, "RAW_BATCH_BYTES", 150_000)
     await fill(sender := Rig(bytes(32)))
     yield sender, (receiver := Rig(bytes([1]) * 32))
     assert not sender.failures and not receiver.failures
@@ -26,10 +28,10 @@ async def pair(monkeypatch):
 
 
 async def copy(sender: Rig, receiver: Rig, meanwhile=lambda: None) -> set[bytes]:
-    """Returns the keys that the parcels brought."""
+    """Returns the keys that the raw batches brought."""
     before = set(receiver.slice.catalog.heads)
-    async for parcel in PeerView(sender.slice).parcels():
-        receiver.slice.admit(Copied(parcel, sender.slice.catalog.chunks))
+    async for raw_batch in PeerView(sender.slice).raw_batches():
+        receiver.slice.admit(Copied(raw_batch, sender.slice.catalog.chunks))
         meanwhile()
     return set(receiver.slice.catalog.heads) - before
 
@@ -61,7 +63,7 @@ async def test_nothing_dead_leaves_or_enters_and_nothing_newer_is_overwritten(pa
     assert await leftovers(receiver, "p1", "p2", "r2999") == {}
 
 
-async def test_a_parcel_with_a_bad_block_is_left_to_the_comparison(pair):
+async def test_a_raw_batch_with_a_bad_block_is_left_to_the_comparison(pair):
     sender, receiver = pair
     path = sender.slice.segment_store.segments[0].path
     sender.disk.flip_bit(path, sender.disk.size(path) - 10)
@@ -76,8 +78,8 @@ async def test_a_copy_keeps_its_senders_lists_and_trains_nothing_whatever_comes_
     with monkeypatch.context() as patched:
         patched.setattr(part, "train", None)
         patched.setattr(part, "calibrate", None)
-        async for parcel in PeerView(sender.slice).parcels():
-            receiver.slice.admit(Copied(parcel, sender.slice.catalog.chunks))
+        async for raw_batch in PeerView(sender.slice).raw_batches():
+            receiver.slice.admit(Copied(raw_batch, sender.slice.catalog.chunks))
             receiver.slice.admit([wide(1000 + len(erased), seqno=9000 + len(erased))])
             await settle(receiver)
             erased.append(f"p{len(erased)}")
@@ -91,24 +93,24 @@ async def test_a_copy_keeps_its_senders_lists_and_trains_nothing_whatever_comes_
 
 
 async def test_topics_that_come_last_in_a_copy_are_found_before_anything_is_calibrated(monkeypatch):
-    monkeypatch.setattr(parcels, "PARCEL_BYTES", 50_000)
+    monkeypatch.setattr(raw_batches, "RAW_BATCH_BYTES", 50_000)
     sender, receiver = Rig(), Rig()
     by_topic = np.argsort(VECTORS[3 : 3 * RECORDS + 1 : 3] @ VECTORS[0]) + 1
     sender.slice.admit([wide(number) for number in by_topic.tolist()])
     await settle(sender)
     await write_list_numbers(sender.slice)
-    async for parcel in PeerView(sender.slice).parcels():
-        receiver.slice.admit(Copied(parcel, sender.slice.catalog.chunks))
+    async for raw_batch in PeerView(sender.slice).raw_batches():
+        receiver.slice.admit(Copied(raw_batch, sender.slice.catalog.chunks))
         await settle(receiver)
     assert receiver.slice.index.trainings == sender.slice.index.trainings and recall(receiver) >= 0.95
     sender.close(), receiver.close()
 
 
-@pytest.mark.parametrize("parcels_sent", [1, 6])
-async def test_a_copy_that_breaks_off_and_is_finished_by_items_is_indexed_as_well(pair, parcels_sent):
+@pytest.mark.parametrize("raw_batches_sent", [1, 6])
+async def test_a_copy_that_breaks_off_and_is_finished_by_items_is_indexed_as_well(pair, raw_batches_sent):
     sender, receiver = pair
-    coming = aiter(PeerView(sender.slice).parcels())
-    for _ in range(parcels_sent):
+    coming = aiter(PeerView(sender.slice).raw_batches())
+    for _ in range(raw_batches_sent):
         receiver.slice.admit(Copied(await anext(coming), sender.slice.catalog.chunks))
     await settle(receiver)
     rest = [key for key in sender.slice.catalog.heads if key not in receiver.slice.catalog.heads]

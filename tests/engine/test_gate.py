@@ -9,23 +9,23 @@ from efface.base.read_index import ReadIndex
 from efface.cluster.control.model import Shard, Tenant
 from efface.cluster.control.state import ClusterState
 from efface.gate.gate import Gate, Verdict
-from efface.node.context import BOARD_BYTES
+from efface.node.context import SHARED_COUNTERS_BYTES
 
 AT = ReadIndex(10)
 
 
 def gate_with(serving=True, applied=10, position=10, in_sync=("n1", "n2"), suspect=(), joining=()):
     """For shard 1, which the second of two store processes holds. Shard 0 is always open."""
-    board, nodes = SharedCounters(bytearray(BOARD_BYTES), 1), ("n1", "n2")
+    counters, nodes = SharedCounters(bytearray(SHARED_COUNTERS_BYTES), 1), ("n1", "n2")
     shards = [
         Shard.founded_on(nodes),
         Shard.founded_on(nodes).configured(0, "n2", in_sync, joining, suspect),
     ]
     for shard, is_serving, through in (0, True, 10), (1, serving, applied):
-        board.set_serving(shard, is_serving)
-        board.set_applied(shard, through)
-    env = SimpleNamespace(board=board, node="n1", settings=SimpleNamespace(stores=2))
-    return Gate(SimpleNamespace(env=env, state=ClusterState(position=position, shards=shards))), board
+        counters.set_serving(shard, is_serving)
+        counters.set_applied(shard, through)
+    env = SimpleNamespace(counters=counters, node="n1", settings=SimpleNamespace(stores=2))
+    return Gate(SimpleNamespace(env=env, state=ClusterState(position=position, shards=shards))), counters
 
 
 CASES = {
@@ -50,19 +50,19 @@ def test_verdicts(given, verdict):
 
 
 MEANWHILE = {
-    "nothing": (lambda board: None, True),
-    "a later tombstone": (lambda board: board.set_applied(1, 11), True),
-    "it closes": (lambda board: board.set_serving(1, False), False),
-    "it closes and opens again": (lambda board: [board.set_serving(1, each) for each in (False, True)], False),
-    "a late write kills a record": (lambda board: board.unsettle(1), False),
-    "a move that the reader knows of": (lambda board: board.set_flipped(1, 10), True),
-    "a move that it does not know of": (lambda board: board.set_flipped(1, 11), False),
+    "nothing": (lambda counters: None, True),
+    "a later tombstone": (lambda counters: counters.set_applied(1, 11), True),
+    "it closes": (lambda counters: counters.set_serving(1, False), False),
+    "it closes and opens again": (lambda counters: [counters.set_serving(1, each) for each in (False, True)], False),
+    "a late write kills a record": (lambda counters: counters.unsettle(1), False),
+    "a move that the reader knows of": (lambda counters: counters.set_flipped(1, 10), True),
+    "a move that it does not know of": (lambda counters: counters.set_flipped(1, 11), False),
 }
 
 
 @pytest.mark.parametrize(("event", "stayed"), MEANWHILE.values(), ids=MEANWHILE)
 def test_what_voids_a_search(event, stayed):
-    gate, board = gate_with()
+    gate, counters = gate_with()
     opened = gate.opened(AT, Tenant(b""), [0, 1])
-    event(board)
+    event(counters)
     assert gate.stayed([0, 1], opened) == stayed

@@ -9,7 +9,7 @@ import pytest
 
 from efface.base.era import Era
 from efface.base.errors import Unavailable
-from efface.cluster.etcd import process, stamps, upkeep
+from efface.cluster.etcd import process, rollback_counters, upkeep
 from efface.cluster.etcd.calls import BootWitnessed, ControlSet, DiskRecovered, EnterEra, FoundEra, GetStanding
 from efface.cluster.etcd.member import DiskWentBack, EraEnded
 from efface.cluster.etcd.notes import SLOT_BYTES, Notebook, notes_path, read_notes
@@ -78,19 +78,19 @@ async def test_an_old_disk_is_found_and_stays_old_until_the_log_knows(three, reb
     assert await restart(node)
 
 
-async def test_an_old_disk_tells_the_stamp_that_it_came_with_and_that_of_the_lost_one(three):
+async def test_an_old_disk_tells_the_rollback_counter_that_it_came_with_and_that_of_the_lost_one(three):
     node = three.nodes[2]
     await node.kill()
     node.copy_disk()
-    old = read_notes(node.config).stamp
+    old = read_notes(node.config).rollback_counter
     assert await restart(node)
     await node.kill()
-    last = read_notes(node.config).stamp
+    last = read_notes(node.config).rollback_counter
     node.restore_disk()
     for _ in range(2):  # until the log knows
         assert not await restart(node)
         standing = await node.tell(GetStanding())
-        assert old == standing.stamp < standing.lost_stamp <= last
+        assert old == standing.rollback_counter < standing.lost_counter <= last
         await node.kill()
 
 
@@ -199,8 +199,8 @@ async def test_the_operators_word_to_an_earlier_release_is_remembered_until_the_
 
 async def start_held(rig, monkeypatch):
     """The first node alone after a power cut, with a bundle that shows nothing against its disk."""
-    monkeypatch.setattr(stamps, "STRAGGLERS_S", 0.0)
-    monkeypatch.setattr(stamps.Stamper, "_stamp_in_bundle", AsyncMock(return_value=0))
+    monkeypatch.setattr(rollback_counters, "STRAGGLERS_S", 0.0)
+    monkeypatch.setattr(rollback_counters.RollbackDetector, "_counter_in_bundle", AsyncMock(return_value=0))
     await asyncio.gather(*(node.kill() for node in rig.nodes))
     (node := rig.nodes[0]).forget_memory()
     before = read_notes(node.config)
@@ -221,7 +221,7 @@ async def has_ended_with(node, reason):
 
 async def test_a_node_that_only_the_bundle_speaks_for_holds_its_etcd_back_until_its_peers_answer(three, monkeypatch):
     node = await start_held(three, monkeypatch)
-    monkeypatch.setattr(stamps, "STRAGGLERS_S", PATIENCE_S)
+    monkeypatch.setattr(rollback_counters, "STRAGGLERS_S", PATIENCE_S)
     assert all(await asyncio.gather(*map(restart, three.nodes[1:])))
     await three.append()
     await three.check_holds_everything(node)
@@ -236,9 +236,9 @@ async def test_such_a_node_starts_again_as_old_if_a_peer_then_knows_better(three
     assert await restart(node)
 
     async def is_heard():
-        return read_notes(three.nodes[1].config).heard["n1"] > stamp
+        return read_notes(three.nodes[1].config).heard["n1"] > rollback_counter
 
-    stamp = read_notes(node.config).stamp
+    rollback_counter = read_notes(node.config).rollback_counter
     await eventually(is_heard)
     await node.kill()
     node.restore_disk()
@@ -264,8 +264,8 @@ async def test_an_era_that_comes_while_the_verdict_is_saved_restarts_the_node(ma
     """Its other processes read the era from the disk."""
     node, save = make_rig(1).nodes[0], Notebook.save
 
-    async def save_and_hear(notebook, stamp=0):
-        await save(notebook, stamp)
+    async def save_and_hear(notebook, rollback_counter=0):
+        await save(notebook, rollback_counter)
         await node.tell(EnterEra(ControlSet([node.config.me], 5, Era(1, 5))))
 
     monkeypatch.setattr(Notebook, "save", save_and_hear)
@@ -293,13 +293,13 @@ async def test_a_machine_restored_with_its_memory_is_found_out_by_its_peers(thre
     identity = await three.identity(node)
     await node.kill()
     node.copy_disk()
-    await Notebook(node.config).save(stamps.LEAP * 4)  # as a long run would have
+    await Notebook(node.config).save(rollback_counters.LEAP * 4)  # as a long run would have
     assert await restart(node)
     await three.settle()
     await node.kill()
     node.restore_disk()
     notebook = Notebook(node.config)
-    await notebook.save(notebook.notes.stamp)
+    await notebook.save(notebook.notes.rollback_counter)
 
     if await restart(node):
         await has_ended_with(node, DiskWentBack)
@@ -346,7 +346,7 @@ async def test_a_member_whose_files_are_corrupt_is_made_anew(three):
     await check_made_anew(three, node, identity)
 
 
-async def test_a_member_that_forgot_entries_behind_a_current_stamp_is_made_anew(three, caplog):
+async def test_a_member_that_forgot_entries_behind_a_current_rollback_counter_is_made_anew(three, caplog):
     leader = await three.leader()
     node = next(node for node in three.nodes if node is not leader)
     identity = await three.identity(node)
@@ -409,21 +409,21 @@ async def test_a_full_disk_causes_no_wipe(three, monkeypatch, tmp_path, caplog):
 async def test_a_torn_write_leaves_the_previous_notes(make_rig):
     config = make_rig(1).nodes[0].config
     notebook = Notebook(config)
-    for stamp in (10, 11, 12):
-        await notebook.save(stamp)
-    assert (read_notes(config).stamp, notebook.stamp_in_memory()) == (12, 12)
-    for slot, stamp_left in ((1, 11), (0, 0)):
+    for rollback_counter in (10, 11, 12):
+        await notebook.save(rollback_counter)
+    assert (read_notes(config).rollback_counter, notebook.counter_in_memory()) == (12, 12)
+    for slot, counter_left in ((1, 11), (0, 0)):
         with notes_path(config).open("r+b") as file:
             file.seek(slot * SLOT_BYTES + 20)
             file.write(b"torn")
-        assert read_notes(config).stamp == stamp_left
+        assert read_notes(config).rollback_counter == counter_left
 
 
-async def test_a_disk_that_is_emptied_under_a_running_node_is_not_stamped_again(make_rig):
+async def test_a_disk_that_is_emptied_under_a_running_node_gets_no_rollback_counter_again(make_rig):
     node = make_rig(1).nodes[0]
     notebook = Notebook(node.config)
     await notebook.save(10)
     node.wipe()
     with pytest.raises(FileNotFoundError):
         await notebook.save(11)
-    assert (notebook.notes.stamp, notebook.stamp_in_memory()) == (10, 10)
+    assert (notebook.notes.rollback_counter, notebook.counter_in_memory()) == (10, 10)

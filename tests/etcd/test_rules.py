@@ -12,8 +12,8 @@ from efface.cluster.etcd.verdict import Verdict, judge, judge_alone
 FIRST, CURRENT, OLD, UNDECIDED = Verdict.FIRST_START, Verdict.CURRENT, Verdict.OLD, Verdict.UNDECIDED
 
 
-def peer(stamp: int, stayed_up: bool = False, forgot: bool = False) -> Recollection:
-    return Recollection(stamp, stayed_up, forgot, ControlSet([], 0))
+def peer(rollback_counter: int, stayed_up: bool = False, forgot: bool = False) -> Recollection:
+    return Recollection(rollback_counter, stayed_up, forgot, ControlSet([], 0))
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 from efface.base.notices import Checkup, Notices
-from efface.cluster.etcd.vigil import Vigil
+from efface.cluster.etcd.monitor import EtcdMonitor
 from tests.etcd.rig import eventually
 
 
@@ -12,7 +12,7 @@ async def test_another_member_takes_the_lead_from_a_slow_node(three):
     leader, handlers = await three.leader(), {}
     other = next(node for node in three.nodes if node is not leader)
     notices = Notices(SimpleNamespace(handle=handlers.__setitem__))
-    watching = asyncio.create_task(Vigil(other.config, notices, lambda: other.member.pid).run())
+    watching = asyncio.create_task(EtcdMonitor(other.config, notices, lambda: other.member.pid).run())
 
     async def has_passed_on() -> bool:
         handlers[Checkup](Checkup((), (leader.config.me.name,)))

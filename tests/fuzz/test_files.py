@@ -77,11 +77,11 @@ def notebook(config):
 
 @fuzz
 @given(st.data())
-def test_notes_and_stamps(config, notebook, data):
+def test_notes_and_rollback_counters(config, notebook, data):
     with damaging(notes.notes_path(config), data):
-        assert notes.read_notes(config).stamp in (0, 10, 20)
+        assert notes.read_notes(config).rollback_counter in (0, 10, 20)
     with damaging(notes.memory_path(config.cluster_id, config.me.name), data):
-        assert isinstance(notebook.stamp_in_memory(), int | None)
+        assert isinstance(notebook.counter_in_memory(), int | None)
 
 
 SHARE = keeper.Share(keeper.FORMAT, "n1", 0, 1, bytes(range(32)))

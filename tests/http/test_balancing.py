@@ -11,7 +11,7 @@ from efface.api.stream import GO_AWAY, recent_frame, search_frame
 from efface.base.config.layout import init_cluster
 from efface.base.config.pki import public_context
 from efface.base.counters import ServerLoad, SharedCounters
-from efface.node.context import BOARD_BYTES
+from efface.node.context import SHARED_COUNTERS_BYTES
 from efface.server.http import balancing
 from efface.server.http import server as http
 from efface.server.http.balancing import Inbox, Siblings, Width
@@ -92,17 +92,20 @@ def test_one_stalled_process_does_not_spread_the_searches_over_all():
 
 
 class Node:
-    """Two servers that share a board. Each has a port of its own, and names itself in its replies."""
+    """Two servers that share their counters. Each has a port of its own, and names itself in its replies."""
 
     def __init__(self):
         self.servers, self.services, self.wires = [], [], []
-        self.board, self.inboxes = SharedCounters(bytearray(BOARD_BYTES), 2), [Inbox.create(), Inbox.create()]
+        self.counters, self.inboxes = (
+            SharedCounters(bytearray(SHARED_COUNTERS_BYTES), 2),
+            [Inbox.create(), Inbox.create()],
+        )
 
     async def start(self, tls=None):
         for slot in range(2):
             self.services.append(service := Recorder())
             service.search = service.get_record = lambda _, asked, at, slot=slot: json.dumps(slot).encode()
-            siblings = Siblings(self.board, slot, self.inboxes)
+            siblings = Siblings(self.counters, slot, self.inboxes)
             self.servers.append(await http.serve(service, "127.0.0.1", 0, tls, None, Capacity(drain_s=0.1), siblings))
 
     async def connect(self, slot, tls=None):
@@ -116,7 +119,7 @@ class Node:
 
     def narrow(self):
         self.look(0.2, 0.2, times=balancing.CALM_LOOKS + 1)
-        assert self.board.width() == 1
+        assert self.counters.width() == 1
 
 
 @pytest.fixture
@@ -207,7 +210,7 @@ async def test_a_surge_is_spread_before_the_next_look_and_the_backlog_of_a_stall
     node.narrow()
     for batch in range(1, 6):
         node.servers[0]._balancer.count(batch * gap_s, requests)
-    assert node.board.width() == width
+    assert node.counters.width() == width
 
 
 async def test_an_idle_process_passes_a_new_tls_connection_on(node, tmp_path):

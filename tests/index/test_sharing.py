@@ -26,19 +26,19 @@ ROUNDS, ADDED_A_ROUND, ERASED_A_ROUND = 60, 400, 300
 async def test_readers_that_are_stopped_and_killed_never_see_wrong_or_hold_up_a_purge(make_node, rng, monkeypatch):
     monkeypatch.setattr("efface.engine.index.upkeep._PATIENCE_POLLS", 1)  # so that running readers are revoked too
     node = make_node(run=asyncio.to_thread, readers=2)
-    board_fd = memory.create_shared("board")
-    os.ftruncate(board_fd, 4096)
-    board = np.frombuffer(mmap.mmap(board_fd, 0), np.int64)
+    counters_fd = memory.create_shared("board")
+    os.ftruncate(counters_fd, 4096)
+    counters = np.frombuffer(mmap.mmap(counters_fd, 0), np.int64)
     node.add([record(f"anchor{n}", (text_of(f"anchor{n}"), vector)) for n, vector in enumerate(ANCHORS)])
     numbers = count()
 
     def start(slot):
-        command = [sys.executable, "-m", "tests.index.searcher", *map(str, (node.fd, board_fd, slot))]
-        return subprocess.Popen(command, pass_fds=(node.fd, board_fd), cwd=ROOT)
+        command = [sys.executable, "-m", "tests.index.searcher", *map(str, (node.fd, counters_fd, slot))]
+        return subprocess.Popen(command, pass_fds=(node.fd, counters_fd), cwd=ROOT)
 
     async def searching(slot):
-        before = board[SEARCHES + slot]
-        while board[SEARCHES + slot] < before + 3:
+        before = counters[SEARCHES + slot]
+        while counters[SEARCHES + slot] < before + 3:
             assert readers[slot].poll() is None
             await asyncio.sleep(0.001)
 
@@ -51,13 +51,16 @@ async def test_readers_that_are_stopped_and_killed_never_see_wrong_or_hold_up_a_
             await asyncio.sleep(0)
 
     async def erase():
-        erased = int(board[ERASED])
+        erased = int(counters[ERASED])
         node.hide(*range(erased, erased + ERASED_A_ROUND))
-        board[ERASED] += ERASED_A_ROUND
+        counters[ERASED] += ERASED_A_ROUND
         await node.index.purge()
         while await node.index.maintain():
             pass
-        live = {*map(digest, map(str, range(int(board[ERASED]), 30_000))), *(digest(f"anchor{n}") for n in range(20))}
+        live = {
+            *map(digest, map(str, range(int(counters[ERASED]), 30_000))),
+            *(digest(f"anchor{n}") for n in range(20)),
+        }
         assert (await node.index.inspect(live)).clean
 
     readers = [start(0), start(1)]
@@ -72,14 +75,14 @@ async def test_readers_that_are_stopped_and_killed_never_see_wrong_or_hold_up_a_
                 readers[0] = start(0)
             readers[0].send_signal(signal.SIGCONT)
         await searching(1)
-        board[STOP] = True
+        counters[STOP] = True
         assert [reader.wait() for reader in readers] == [0, 0]
-        assert text_of(str(board[ERASED] - 1)).encode() not in node.memory()
+        assert text_of(str(counters[ERASED] - 1)).encode() not in node.memory()
     finally:
         for reader in readers:
             reader.kill()
             reader.wait()
-        os.close(board_fd)
+        os.close(counters_fd)
 
 
 async def test_a_slice_closed_while_it_trains_is_wiped_afterwards(make_node, rng):

@@ -5,10 +5,10 @@ import asyncio
 from efface.api import schemas as s
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
+from tests.simulation.bundle.test_replaced_clusters import LEASE_S, snapshots_away
 from tests.simulation.bundling import bundle_away
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
-from tests.simulation.test_replaced_clusters import LEASE_S, snapshots_away
 
 
 @known_bug("absent_place_stops_cluster")

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from efface.base.config.layout import add_node
 from efface.base.config.settings import ROLE_PORTS
 from efface.base.errors import Unavailable
-from efface.base.net.roll import FILE, Roll, read_roll, write_roll
+from efface.base.net.allow_list import FILE, AllowList, read_allow_list, write_allow_list
 from efface.base.net.rpc import Address, Call
 from efface.node.ports import reserve_block
 from tests.net.test_tcp import CALLER, PEER, Ask, Echo, Left, on_uvloop
@@ -19,8 +19,8 @@ class Secret(Call[int]):
     own_node_only = True
 
 
-def roll_of(config):
-    return Roll(config.authority.public_key, {name: one.public_key for name, one in config.admissions.items()})
+def allow_list_of(config):
+    return AllowList(config.authority.public_key, {name: one.public_key for name, one in config.admissions.items()})
 
 
 @pytest.mark.parametrize("tls", [False, True])
@@ -28,8 +28,8 @@ def roll_of(config):
 async def test_a_withdrawn_node_loses_its_connections_and_is_told_why(rig, tls):
     caller, peer = await rig.pair(tls=tls)
     assert await caller.call(PEER, Ask(), 30) == await peer.call(CALLER, Ask(), 30) == 7
-    peer.admit(Roll(withdrawn={"n1": b""}))
-    peer.admit(roll_of(rig.configs[0]))  # as when it replays the log
+    peer.admit(AllowList(withdrawn={"n1": b""}))
+    peer.admit(allow_list_of(rig.configs[0]))  # as when it replays the log
     with pytest.raises(Unavailable, match="removed from the cluster"):
         await peer.call(CALLER, Ask(), 30)
     while not caller.is_withdrawn:
@@ -39,22 +39,22 @@ async def test_a_withdrawn_node_loses_its_connections_and_is_told_why(rig, tls):
 
 
 @on_uvloop
-async def test_the_stored_roll_holds_before_any_log_is_read(rig):
+async def test_the_stored_allow_list_holds_before_any_log_is_read(rig):
     first, second = rig.init()
     second.data.mkdir()
-    write_roll(second.data, Roll(withdrawn={"n1": b""}))
+    write_allow_list(second.data, AllowList(withdrawn={"n1": b""}))
     caller, _ = await rig.open(first, CALLER), await rig.open(second, PEER)
     with pytest.raises(Unavailable, match="has been removed"):
         await caller.call(PEER, Ask(), 30)
     (second.data / FILE).write_bytes((second.data / FILE).read_bytes().replace(b"n1", b"n3"))
-    assert read_roll(second.data) == Roll()
+    assert read_allow_list(second.data) == AllowList()
 
 
 @on_uvloop
 async def test_the_clusters_secret_does_not_make_one_node_another(rig):
     first, second = rig.init()
     peer = await rig.open(second, PEER)
-    peer.admit(roll_of(second))
+    peer.admit(allow_list_of(second))
     posing = await rig.open(replace(first, node_signing_key=b"x" * 32, admissions={}), CALLER)
     with pytest.raises(Unavailable):
         await posing.call(PEER, Ask(), 30)
@@ -78,7 +78,7 @@ async def test_a_node_shows_its_own_tls_certificate(rig):
 @on_uvloop
 async def test_a_node_that_lags_takes_a_newcomers_call_on_the_operators_word(rig, endorsed):
     _, peer = await rig.pair()
-    peer.admit(roll_of(rig.configs[1]))
+    peer.admit(allow_list_of(rig.configs[1]))
     port, marker = reserve_block()
     rig.stack.enter_context(marker)
     added = add_node(rig.folder / "a", f"127.0.0.1:{port}")

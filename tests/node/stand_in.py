@@ -14,14 +14,14 @@ from efface.base.errors import LaterFormat
 from efface.base.net.rpc import Call
 from efface.base.net.tcp import open_network
 from efface.node import watchdog
-from efface.node.context import BOARD_BYTES, Context
+from efface.node.context import SHARED_COUNTERS_BYTES, Context
 from efface.node.supervisor import run_node
 
 
 class Report(Struct):
     pid: int
     boot: int
-    board: int
+    counters: int
 
 
 class Look(Call[Report]):
@@ -42,7 +42,7 @@ class Crash(Call[None]):
 
 
 async def run(context: Context) -> None:
-    board, errors = mmap.mmap(context.board_fd, BOARD_BYTES), asyncio.Queue()
+    counters, errors = mmap.mmap(context.counters_fd, SHARED_COUNTERS_BYTES), asyncio.Queue()
 
     def burn(call: Burn) -> None:
         until = time.process_time() + call.cpu_s
@@ -50,8 +50,8 @@ async def run(context: Context) -> None:
             pass
 
     network = await open_network(context.config, context.me)
-    network.handle(Look, lambda _: Report(os.getpid(), context.boot, board[0]))
-    network.handle(Mark, lambda _: board.__setitem__(0, 1))
+    network.handle(Look, lambda _: Report(os.getpid(), context.boot, counters[0]))
+    network.handle(Mark, lambda _: counters.__setitem__(0, 1))
     network.handle(Burn, burn)
     network.handle(
         Crash,

@@ -87,7 +87,7 @@ async def test_a_serving_process_is_replaced_alone_and_its_cpu_time_is_kept(node
     await node.ask(("serve", 1), Burn(0.3))
     os.kill(before["serve", 1].pid, signal.SIGKILL)
     report = await node.replacement(("serve", 1), before["serve", 1].pid)
-    assert (report.boot, report.board) == (before["log", 0].boot, 1)
+    assert (report.boot, report.counters) == (before["log", 0].boot, 1)
     after = await node.look()
     assert [child for child in CHILDREN if after[child].pid != before[child].pid] == [("serve", 1)]
     later = await node.ask(("supervisor", 0), Usage())
@@ -103,8 +103,8 @@ async def test_a_failed_store_begins_a_new_boot_under_the_same_etcd(node):
     await node.replacement(("store", 1), before["store", 1].pid)
     after = await node.look()
     assert not {report.pid for report in before.values()} & {report.pid for report in after.values()}
-    ((boot, board),) = {(report.boot, report.board) for report in after.values()}
-    assert boot != before["log", 0].boot and board == 0 and etcd.is_running()
+    ((boot, counters),) = {(report.boot, report.counters) for report in after.values()}
+    assert boot != before["log", 0].boot and counters == 0 and etcd.is_running()
     lines = [json.loads(line) for line in node.log.read_text().splitlines()]
     assert [line["errors"][0]["type"] for line in lines if line["process"] == "store1"] == ["ValueError"]
     assert "ada@" not in node.log.read_text()

@@ -14,14 +14,14 @@ import msgspec
 from efface.base.config import shared
 from efface.base.config.layout import Credentials
 from efface.base.items import Item
-from efface.bundle import carbons, facts
+from efface.bundle import recovery_records, write_backups
 from efface.bundle.entries import Changes, open_entry
 from efface.bundle.envelopes import open_envelope
 from efface.bundle.recovery_log import segments
 from efface.bundle.stores.objects import ArchiveError, Stored, TakenOver
 from efface.bundle.tail import Bundle
 from efface.cluster.keys import vault
-from efface.gate.glances import Glances
+from efface.gate.claim_checks import ClaimChecks
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, KeyFile, Turn, View
@@ -59,7 +59,7 @@ class SlowStore(MemoryStore):
         super()._change()
 
     async def _travel(self) -> None:
-        await asyncio.sleep(0 if _IS_GLANCE.get(False) else self._random.uniform(0, 0.01))
+        await asyncio.sleep(0 if _IS_CLAIM_CHECK.get(False) else self._random.uniform(0, 0.01))
         if self._random.random() < self.trouble:
             raise ArchiveError(f"{self.place} does not answer")
 
@@ -105,7 +105,7 @@ class Folder(SlowStore):
 
 
 _WRITER = ContextVar[tuple[str, object]]("writer")
-_IS_GLANCE = ContextVar[bool]("is_glance")
+_IS_CLAIM_CHECK = ContextVar[bool]("is_glance")
 
 
 class _Part:
@@ -141,7 +141,7 @@ def places_of(world: "World") -> list[str]:
     return [settings.snapshot_dir, settings.bundle_path]
 
 
-async def words_in_snapshots(world: "World", unshown: bool = False, with_carbons: bool = True) -> set[str]:
+async def words_in_snapshots(world: "World", unshown: bool = False, with_write_backups: bool = True) -> set[str]:
     """All that the stores hold in the open, and all that their keys open. It does not wait, so nothing changes.
 
     With `unshown`, also in rows that no snapshot shows.
@@ -149,8 +149,8 @@ async def words_in_snapshots(world: "World", unshown: bool = False, with_carbons
     config, state = world.config, world.etcd.state
     content, bundle = (world.stores[place].copy() for place in places_of(world))
     found = set(words_in(b"\0".join(data for store in world.stores.values() for data in store.objects.values())))
-    if with_carbons:
-        found.update(words_in(msgspec.msgpack.encode(items_in_carbons(world, bundle))))
+    if with_write_backups:
+        found.update(words_in(msgspec.msgpack.encode(items_in_write_backups(world, bundle))))
     if not state.snapshots.marker or HEAD not in bundle.objects:
         return found
     credentials = Credentials.of(config)
@@ -169,12 +169,18 @@ async def words_in_snapshots(world: "World", unshown: bool = False, with_carbons
     return found
 
 
-def whole_binder(bundle: Bundle, store: MemoryStore, shard: int) -> facts.Binder | None:
+def whole_manifest(bundle: Bundle, store: MemoryStore, shard: int) -> recovery_records.RecoveryManifest | None:
     def get(name: str) -> Stored | None:
         return Stored(store.objects[name], "") if name in store.objects else None
 
-    binder = facts.open_binder(bundle, shard, get(facts.binder_of(shard)))
-    return binder and ((binder.index and facts.with_index(binder, get(facts.sheet_of(shard, binder.index)))) or binder)
+    manifest = recovery_records.open_manifest(bundle, shard, get(recovery_records.manifest_of(shard)))
+    return manifest and (
+        (
+            manifest.index
+            and recovery_records.with_index(manifest, get(recovery_records.recovery_segment_of(shard, manifest.index)))
+        )
+        or manifest
+    )
 
 
 def entries_in(world: "World") -> list[segments.Entry]:
@@ -188,23 +194,25 @@ def entries_in(world: "World") -> list[segments.Entry]:
     return list(dict.fromkeys(each for each in chain(*found) if isinstance(each, segments.Entry)))
 
 
-def changes_in(world: "World", shard: int, binder: facts.Binder) -> list[Changes]:
-    """Of all the entries that the binder has the key to, whether or not it has taken them in."""
-    return list(filter(None, (open_entry(each, binder) for each in entries_in(world) if each.shard == shard)))
+def changes_in(world: "World", shard: int, manifest: recovery_records.RecoveryManifest) -> list[Changes]:
+    """Of all the entries that the recovery manifest has the key to, whether or not it has taken them in."""
+    return list(filter(None, (open_entry(each, manifest) for each in entries_in(world) if each.shard == shard)))
 
 
-def items_in_carbons(world: "World", store: MemoryStore) -> list[Item]:
-    """All that its binders open, with any secret that the snapshots have had."""
+def items_in_write_backups(world: "World", store: MemoryStore) -> list[Item]:
+    """All that its recovery manifests open, with any secret that the snapshots have had."""
     bundle, objects = Bundle.of(world.config, store), {name: Stored(data, "") for name, data in store.objects.items()}
     secrets = {_secret(world), world.inherited_secret, *(v for k, v in world.secrets.items() if "archive" in k)}
     found = []
     for shard in range(len(world.etcd.state.shards)):
-        binder = whole_binder(bundle, store, shard)
-        for key, secret in product(binder.carbons if binder else (), filter(None, secrets)):
-            stored = objects.get(facts.sheet_of(shard, facts.items_key(key)))
-            found += chain(*(carbons.open_items(key, carbons.secret_from(secret), stored) or {}).values())
-        for changes, secret in product(changes_in(world, shard, binder) if binder else (), filter(None, secrets)):
-            items = open_envelope(carbons.secret_from(secret), carbons.ITEMS, changes.items, carbons.Items)
+        manifest = whole_manifest(bundle, store, shard)
+        for key, secret in product(manifest.write_backups if manifest else (), filter(None, secrets)):
+            stored = objects.get(recovery_records.recovery_segment_of(shard, recovery_records.items_key(key)))
+            found += chain(*(write_backups.open_items(key, write_backups.secret_from(secret), stored) or {}).values())
+        for changes, secret in product(changes_in(world, shard, manifest) if manifest else (), filter(None, secrets)):
+            items = open_envelope(
+                write_backups.secret_from(secret), write_backups.ITEMS, changes.items, write_backups.Items
+            )
             found += chain(*(items or {}).values())
     return found
 
@@ -221,15 +229,15 @@ def _secret(world: "World") -> bytes:
     )
 
 
-def hasten_glances() -> None:
+def hasten_claim_checks() -> None:
     """The look before each request takes no time in the store. A pause there would hide races with the last reply."""
-    keep_glancing = Glances.run
+    keep_checking = ClaimChecks.run
 
-    async def marked(self: Glances[Any]) -> None:
-        _IS_GLANCE.set(True)
-        await keep_glancing(self)
+    async def marked(self: ClaimChecks[Any]) -> None:
+        _IS_CLAIM_CHECK.set(True)
+        await keep_checking(self)
 
-    Glances.run = marked
+    ClaimChecks.run = marked
 
 
 def watch_dealings(world: "World") -> None:

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from efface.cluster.control import commands as c
 from efface.cluster.control import model
 from efface.cluster.control.log import Log
-from efface.shard.facts.saving import Saving
 from efface.shard.jobs import refresh
+from efface.shard.recovery.saving import Saving
 from efface.shard.spread import linking
 from efface.upgrade import passes
 from tests.simulation.scripted import Tenant, reach, simulated
@@ -21,7 +21,9 @@ _FLAGS = {1: ("stray_key", "unvouched", "trusted"), 2: ("trusted",), 3: ()}
 _acting = contextlib.ExitStack()
 
 # Decorates a test in which the bundle knows nothing of the writes that a loss takes, as under an earlier release.
-without_facts = patch.multiple(Saving, admit=AsyncMock(), note=Mock(), prepare=Mock(), vouch=AsyncMock())
+without_recovery_records = patch.multiple(
+    Saving, admit=AsyncMock(), note=Mock(), prepare=Mock(), make_durable=AsyncMock()
+)
 
 
 def _only_on_the_first_shard(tenant: model.Tenant, shard: int, _: bytes) -> bool:
@@ -60,7 +62,7 @@ def founded_by(format: int, **shape: Any) -> Callable[[Callable[..., Any]], Call
                 _acting.enter_context(patch.object(model.Tenant, "keeps_remote_record", _only_on_the_first_shard))
                 _acting.enter_context(patch.object(linking, "_tell_former_owners", AsyncMock()))
                 _acting.enter_context(patch.object(refresh, "citers", _cited_only_on_the_first_shard))
-                _acting.enter_context(without_facts)
+                _acting.enter_context(without_recovery_records)
                 run(**parameters)
 
         test.__signature__ = run.__signature__

@@ -21,7 +21,16 @@ from tests.simulation.storage import Databases, Drive
 
 # The steps of dealings, erasures, replication, catch-up and snapshots, at which a fault may be aimed.
 STEPS = (
-    *("KeepShare", "GetShare", "Propose", "Forward", "DischargeReplica", "DischargeCache", "DropReplica", "GetStates"),
+    *(
+        "KeepShare",
+        "GetShare",
+        "Propose",
+        "Forward",
+        "PurgeAndVerifyReplica",
+        "PurgeAndVerifyCache",
+        "DropReplica",
+        "GetStates",
+    ),
     *("WriteRecords", "WriteArtifacts", "CompleteJobs", "SettleLinks", "Describe", "States", "Fetch", "Fingerprints"),
     *("Flush", "ReadInputs", "Export", "ListErased", "Load", "SaveSlices", "PurgeSlices", "VerifySlices", "LoadSlices"),
 )

@@ -59,7 +59,8 @@ if TYPE_CHECKING:
 EPOCH_MS = 1_800_000_000_000
 
 
-CELLS_BYTES, LOG_MEMORY_BYTES = 128 << 10, 32 << 10  # so little that the ring wraps, and the sieve has to grow
+# So little that the ring wraps, and the tombstone filter has to grow.
+CELLS_BYTES, LOG_MEMORY_BYTES = 128 << 10, 32 << 10
 
 
 class HeldRing:
@@ -112,7 +113,7 @@ class Machine:
         self.arena: int | None = None
         self.keys: list[bytes | None] = []  # each data key that it has used
         self.sealed: dict[bytes, list[bytes]] = {}  # how each word looks in each of its blocks
-        self._boot, self._board, self._bells = 0, bytearray(), Bells()
+        self._boot, self._counters, self._bells = 0, bytearray(), Bells()
         self.host = config.me.machine.encode()  # a test may move the node to another
         self._presence = SimulatedPresence(self.host, [])
 
@@ -136,7 +137,7 @@ class Machine:
         settings = self.config.settings
         self.running = True
         self.world.wires.unpowered.discard(self.name)
-        self._boot, self._board = self._random.getrandbits(62), bytearray(CELLS_BYTES + LOG_MEMORY_BYTES)
+        self._boot, self._counters = self._random.getrandbits(62), bytearray(CELLS_BYTES + LOG_MEMORY_BYTES)
         self._presence = SimulatedPresence(self.host, self.world.presences)
         self.arena = create_arena(settings.stores, settings.workers, self.world.shape.index_memory_mb)
         etcd_manager = self._endpoint(Address(self.name, "supervisor"))
@@ -222,8 +223,13 @@ class Machine:
         return self.ends[address]
 
     def _spawn(self, address: Address) -> None:
-        end, board = self._endpoint(address), SharedCounters(self._board, self.config.settings.workers, CELLS_BYTES)
-        env = Environment(self.config, address, self._boot, end, self.disk, board, self._wall_ms, self.databases.open)
+        end, counters = (
+            self._endpoint(address),
+            SharedCounters(self._counters, self.config.settings.workers, CELLS_BYTES),
+        )
+        env = Environment(
+            self.config, address, self._boot, end, self.disk, counters, self._wall_ms, self.databases.open
+        )
         self.envs[address], env.era, end.era, env.speaks = env, self.era, self.era.number, self.speaks
         env.presence, env.sensors, env.boot_secret = self._presence, self.sensors, self._boot.to_bytes(32)
         env.bells = HeldBells(self._bells, end, self.world.wires.taps)

@@ -10,8 +10,8 @@ from typing import Any
 
 from efface.base.errors import Unavailable
 from efface.base.net import wire
+from efface.base.net.allow_list import AllowList
 from efface.base.net.handlers import Answer, Handlers
-from efface.base.net.roll import Roll
 from efface.base.net.rpc import ANY, Address, Call
 from efface.cluster.control.calls import Follow
 from tests.simulation.loop import Process, VirtualLoop
@@ -91,7 +91,7 @@ class Wires:
         if listening:
             end = self._random.choice(listening)
             apart = to.role != "supervisor" and era != end.era
-            if sender.node != to.node and (apart or sender.node in end.roll.withdrawn):
+            if sender.node != to.node and (apart or sender.node in end.allow_list.withdrawn):
                 answer(wire.UNAVAILABLE, wire.encode("refused"))
                 return
             end.answering[answer] = None
@@ -108,7 +108,7 @@ class Endpoint:
         self._handlers = Handlers(process.name)
         self.handlers: dict[type, Callable[[Any], Any]] = {}  # for a test that calls one with no network
         self.answering: dict[Answer, None] = {}
-        self.roll, self.era = Roll(), 0
+        self.allow_list, self.era = AllowList(), 0
         self.is_follow_held = False
         wires.endpoints[me] = self
 
@@ -122,8 +122,8 @@ class Endpoint:
     def learn(self, node: str, host: str, port: int) -> None:
         """Names are enough here."""
 
-    def admit(self, roll: Roll) -> None:
-        self.roll = self.roll.including(roll)
+    def admit(self, allow_list: AllowList) -> None:
+        self.allow_list = self.allow_list.including(allow_list)
 
     def handle(self, kind: type, handler: Callable[[Any], Any]) -> None:
         self._handlers.handle(kind, handler)

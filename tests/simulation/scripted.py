@@ -36,9 +36,9 @@ PATIENCE_S = 120
 def losing_writes() -> Any:
     """Decorates a test of what follows a loss of writes, which needs seven nodes only to keep a majority.
 
-    Carbons are made and purged, but no give-up reads them. So the cluster must not begin one itself.
+    Write backups are made and purged, but no give-up reads them. So the cluster must not begin one itself.
     """
-    return _Patches(patch("efface.shard.facts.replay.reclaim", AsyncMock()), waiting_for_operator())
+    return _Patches(patch("efface.shard.recovery.replay.replay_backups", AsyncMock()), waiting_for_operator())
 
 
 def waiting_for_operator() -> Any:
@@ -59,7 +59,7 @@ class _Patches(contextlib.ExitStack, contextlib.ContextDecorator):
 
 def without_interim_snapshots() -> Any:
     """Decorates a test that needs seven nodes and no snapshot but its own."""
-    return patch("efface.cluster.control.carbons.need_snapshot", lambda _: False)
+    return patch("efface.cluster.control.write_backups.need_snapshot", lambda _: False)
 
 
 def simulated(**shape: Any) -> Callable[[Callable[..., Any]], Callable[..., None]]:

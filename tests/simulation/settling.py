@@ -17,7 +17,7 @@ from tests.simulation.history import NEVER
 from tests.simulation.loop import Violation
 from tests.simulation.world import World
 
-PATIENCE_S = 400.0  # replicas that are level are compared again only every five minutes
+PATIENCE_S = 400.0  # replicas that are reconciled are compared again only every five minutes
 RECOVERY_S = 120.0  # as promised, for health and for the erasures
 
 
@@ -59,7 +59,7 @@ def owes_merges(world: World) -> bool:
 
 
 def has_lost_disks(world: World) -> bool:
-    return any(holder.lost_stamp for shard in world.etcd.state.shards for holder in shard.replicas.values())
+    return any(holder.lost_counter for shard in world.etcd.state.shards for holder in shard.replicas.values())
 
 
 def unwhole(world: World) -> str | None:
@@ -122,7 +122,7 @@ async def _replace_lost_posts(clients: Clients) -> None:
             continue
         shard, key = state.tenants[digest].shards[0], world.digests.of(digest, "artifact", name)
         item = inspection.items_on(world.machines[state.shards[shard].primary], shard, digest).get(key)
-        if item and item.body and (detail := artifact_detail(item.body.detail)).is_vacant and detail.superseded_at:
+        if item and item.body and (detail := artifact_detail(item.body.detail)).is_placeholder and detail.superseded_at:
             await clients.write([clients.draft(record := history.word("r", tenant), [history.word("u", tenant)])])
             await clients.post(name, [record])
 

@@ -23,7 +23,7 @@ from efface.base.era import Era
 from efface.base.errors import Unavailable
 from efface.base.versions import SPOKEN, Versions
 from efface.server.service import NodeService
-from tests.simulation.archive import SlowStore, hasten_glances, watch_dealings
+from tests.simulation.archive import SlowStore, hasten_claim_checks, watch_dealings
 from tests.simulation.etcd import Etcd
 from tests.simulation.gateway import Gateway
 from tests.simulation.loop import Violation, VirtualLoop
@@ -86,7 +86,7 @@ class World:
         self.trusts_backups = False  # the operator's word to the restores that follow
         self.inherited_secret: bytes | None = None  # of the archive of a cluster that this one was restored from
         watch_dealings(self)
-        hasten_glances()
+        hasten_claim_checks()
         self.etcd = Etcd(self, self.config.control)
         self.etcds: dict[Era, Etcd] = {}  # of earlier eras
         self.machines: dict[str, Machine] = {}

@@ -13,7 +13,7 @@ from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.errors import Corrupt, Unreadable
 from efface.engine.storage.reader import ChunkReader, StoredChunk
 from efface.engine.storage.segment_store import SegmentStore
-from efface.node.context import BOARD_BYTES
+from efface.node.context import SHARED_COUNTERS_BYTES
 from tests.fakes.disk import MemoryDisk
 from tests.storage.direct import inspect
 from tests.storage.samples import (
@@ -146,7 +146,8 @@ async def test_a_sync_waits_neither_for_a_shred_s_rests_nor_for_its_overwriting(
     segment_store, _ = reopen(disk, PLAIN)
     segment_store.put([record(number) for number in range(4000)])
     segment_store.put([purged(record(number)) for number in range(4000)])
-    pace = Pace(SharedCounters(bytearray(BOARD_BYTES), 1), 0, 1, 1, count().__next__)  # a long rest for each step
+    # A long rest for each step.
+    pace = Pace(SharedCounters(bytearray(SHARED_COUNTERS_BYTES), 1), 0, 1, 1, count().__next__)
     shredding = asyncio.ensure_future(pace.run(segment_store.shred()))
     while not shredding.done():
         segment_store.put([record(5000 + synced)])

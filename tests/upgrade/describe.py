@@ -26,7 +26,9 @@ from efface.base.versions import SPOKEN
 # These run outside the nodes, or face clients. What a call or a file takes from them is described all the same.
 OUTSIDE = re.compile(r"efface\.(__main__|api|bench|chaos|cli|client|importing|langchain|outside|server\.http)\b")
 # These lay out only memory, which no two releases share.
-IN_MEMORY = re.compile(r"efface\.(engine\.(index|native|table_rows)|cluster\.control\.(ring|sieve)|base\.presence)\b")
+IN_MEMORY = re.compile(
+    r"efface\.(engine\.(index|native|table_rows)|cluster\.control\.(ring|sieve|tombstone_filter)|base\.presence)\b"
+)
 FORMAT_NAME = re.compile(r"_?(\w+_)?(FORMAT|MAGIC)(_VERSION)?|VERSION")
 TABLE = re.compile(r"CREATE TABLE (?:IF NOT EXISTS )?(\w+) ?([^;]*)")
 Decoder = msgspec.msgpack.Decoder | msgspec.json.Decoder

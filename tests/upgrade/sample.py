@@ -99,7 +99,7 @@ def unpack(release: str, folder: Path) -> dict:
 
 
 def turn() -> contextlib.AbstractContextManager[None]:
-    """Two runs of a sample on one machine would share its ports, and its nodes' stamps in memory."""
+    """Two runs of a sample on one machine would share its ports, and its nodes' rollback counters in memory."""
     return _locked("samples", fcntl.LOCK_EX)
 
 

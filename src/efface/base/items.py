@@ -7,7 +7,7 @@ from enum import IntEnum
 from typing import Annotated, NamedTuple
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from efface.base.digests import unpack
@@ -172,8 +172,10 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     awaited: bytes = b""  # encoded numbers of the parent records that its last build lacked (shard/jobs/awaiting.py)
     is_sound: bool = False  # release 0.2.0 did not make this version. Set only where that matters (engine/old_meta.py)
     namesakes: bytes = b""  # the digests of the people after whom it is named (engine/namesakes.py)
-    superseded_at: int = 0  # the seqno of the fact of a later post, if a loss has taken that (shard/jobs/fates.py)
-    is_vacant: bool = False  # a deletion took its content, and it stays only for such a post, its own or a parent's
+    # The seqno of the recovery record of a later post, if a loss has taken that (shard/jobs/fates.py).
+    superseded_at: int = 0
+    # A deletion took its content, and it stays only for such a post, its own or a parent's.
+    is_placeholder: bool = field(name="is_vacant", default=False)
     posted_over: bytes = b""  # of posted content with a recipe: the terms of `read` (shard/writes/posted_versions.py)
     # Their ids by their digests. An id is empty if a loss has taken it (shard/writes/artifact_subjects.py).
     subjects: Annotated[dict[bytes, str], since(7)] = {}
@@ -193,9 +195,11 @@ def outline_of(artifact: Body) -> Body:
     return Body(artifact.id, artifact.label, [], encode_detail(detail))
 
 
-def vacant_outline(superseded_at: int) -> Body:
+def placeholder_outline(superseded_at: int) -> Body:
     """All that an artifact whose later post was lost needs to stay its children's parent. It has not even a name."""
-    return Body("", "", [], encode_detail(ArtifactDetail("", None, [], superseded_at=superseded_at, is_vacant=True)))
+    return Body(
+        "", "", [], encode_detail(ArtifactDetail("", None, [], superseded_at=superseded_at, is_placeholder=True))
+    )
 
 
 def names_of(artifact: Body) -> tuple[str, str, str]:

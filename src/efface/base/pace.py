@@ -118,9 +118,11 @@ class _Line:
 class Pace:
     """Shared by all the background work of one process. The coordinator's slot follows those of the stores."""
 
-    def __init__(self, board: SharedCounters, slot: int, stores: int, cores: float, cpu_s: Callable[[], float]) -> None:
-        self._board, self._slot, self._stores, self._cpu_s = board, slot, stores, cpu_s
-        self.cores, self._has_own_core = max(1.0, CORES_SHARE * cores), cores >= board.workers + 1
+    def __init__(
+        self, counters: SharedCounters, slot: int, stores: int, cores: float, cpu_s: Callable[[], float]
+    ) -> None:
+        self._counters, self._slot, self._stores, self._cpu_s = counters, slot, stores, cpu_s
+        self.cores, self._has_own_core = max(1.0, CORES_SHARE * cores), cores >= counters.workers + 1
         self._cpu, self._disk = _Account(LONGEST_REST_S), _Account(LONGEST_DISK_REST_S)
         self._unpaid_s = 0.0  # of CPU, in this spell
         self._unwaited_s = 0.0  # what the bytes that no wait has been charged for would take on the slowest disk
@@ -137,12 +139,12 @@ class Pace:
     def _part(self, weight: int) -> float:
         """This process's. The allowance goes to those that have a use for it."""
         now, slots = now_s(), range(self._stores + 1)
-        claims = (self._board.claim(slot) for slot in slots if slot != self._slot)
+        claims = (self._counters.claim(slot) for slot in slots if slot != self._slot)
         return weight / (weight + sum(other for other, until_s in claims if until_s > now))
 
     def spare_cores_share(self, least: float) -> float:
         """As `spare_share`. But on the serving processes' own cores, even the least must not be what fails searches."""
-        busy = self._board.mean_busy()
+        busy = self._counters.mean_busy()
         kept = 1.0 if self._has_own_core else min(1.0, max(YIELDED_SHARE, (1 - busy) / LEAST_SHARE))
         return spare_share(busy, kept * least)
 
@@ -153,7 +155,7 @@ class Pace:
     def would_slow_a_purge(self) -> bool:
         """Whether rebuilds would: one of this process, or that of another with which it shares a short allowance."""
         slots = range(self._stores) if self.share(Priority.REBUILD) < 1 else [self._slot]
-        return any(self._board.purging_until_s(slot) > now_s() for slot in slots)
+        return any(self._counters.purging_until_s(slot) > now_s() for slot in slots)
 
     def charge(self, cpu_s: float, priority: Priority = Priority.MAINTENANCE) -> None:
         if priority is Priority.BULK:
@@ -173,7 +175,7 @@ class Pace:
             self._unwaited_s -= used_s
             if running := _running.get():
                 running.owes_disk = True
-            calls = DISK_CALLS * spare_share(self._board.mean_busy(), LEAST_DISK_CALLS / DISK_CALLS)
+            calls = DISK_CALLS * spare_share(self._counters.mean_busy(), LEAST_DISK_CALLS / DISK_CALLS)
             self._disk.charge(used_s, calls * self._part(self._weight))
             self._claim()
 
@@ -182,7 +184,7 @@ class Pace:
         return max(self._cpu.paid_at_s, self._disk.paid_at_s, now_s())
 
     def _claim(self) -> None:
-        self._board.set_claim(self._slot, self._weight, self._paid_at_s + AT_WORK_S)
+        self._counters.set_claim(self._slot, self._weight, self._paid_at_s + AT_WORK_S)
 
     # Clients' small writes
 
@@ -227,13 +229,13 @@ class Pace:
     async def run_purge(self, work: Coroutine[Any, Any, T]) -> T:
         """For a purge or a verification that an erasure waits for."""
         self._purges += 1
-        self._board.set_purging_until_s(self._slot, now_s() + _ENDLESS_S)
+        self._counters.set_purging_until_s(self._slot, now_s() + _ENDLESS_S)
         try:
             return await self.run(work, Priority.PURGE)
         finally:
             self._purges -= 1
             if not self._purges:
-                self._board.set_purging_until_s(self._slot, now_s() + PASS_GAP_S)
+                self._counters.set_purging_until_s(self._slot, now_s() + PASS_GAP_S)
 
     @types.coroutine
     def _drive(self, work: Coroutine[Any, Any, T], running: _Running) -> Generator[Any, None, T]:

@@ -1,8 +1,8 @@
 """What a shard puts into the recovery log after a commit, and before its reply: an *entry* (models/entries.py).
 
-The binder is the entries' checkpoint (facts.py). They are sealed to a key whose private half only the binder has, so a
-purge needs no mirror, and a write that lands late cannot be read. The control log has the public half, so a new primary
-needs no binder before it writes. Its signature keeps anybody else from using that.
+The recovery manifest is the entries' checkpoint (recovery_records.py). They are sealed to a key whose private half only
+the manifest has, so a purge needs no mirror, and a write that lands late cannot be read. The control log has the public
+half, so a new primary needs no manifest before it writes. Its signature keeps anybody else from using that.
 """
 
 import contextlib
@@ -14,13 +14,13 @@ from typing import NamedTuple
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
-from msgspec import Struct
+from msgspec import Struct, field
 
 from efface.base.tasks import paced
 from efface.bundle.envelopes import Envelope, open_envelope
-from efface.bundle.facts import Binder, Commit, Facts
 from efface.bundle.recovery_log.reading import Entries
 from efface.bundle.recovery_log.segments import Entry
+from efface.bundle.recovery_records import Commit, RecoveryManifest, RecoveryRecords
 
 ENTRIES_A_STEP = 16
 
@@ -29,10 +29,10 @@ _PLACE = struct.Struct(">QQQ")  # a shard, a term and a number
 
 
 class Changes(Struct, array_like=True, frozen=True):
-    facts: Facts
+    recovery_records: RecoveryRecords = field(name="facts")
     commit: Commit | None
     saved: int  # the term's entries through this number were durable when this one was sealed
-    rows: dict[bytes, bytes] = {}  # with `items`, as a carbon has them (carbons.py)
+    rows: dict[bytes, bytes] = {}  # with `items`, as a write backup has them (write_backups.py)
     items: bytes = b""
     is_whole: bool = True  # else some of its items may rely on those of the next
 
@@ -48,9 +48,9 @@ class Unfolded(NamedTuple):
     def changes(self) -> list[Changes]:
         return [each for term in self.terms for each in term]
 
-    def last_commit(self, binder: Binder) -> Commit:
+    def last_commit(self, manifest: RecoveryManifest) -> Commit:
         commits = (each.commit for each in reversed(self.changes))
-        return next((each for each in commits if each and each.reloaded_at >= binder.reloaded_at), binder.commit)
+        return next((each for each in commits if each and each.reloaded_at >= manifest.reloaded_at), manifest.commit)
 
 
 def _digest(place: tuple[int, int, int], recipient: bytes, sealed: bytes) -> bytes:
@@ -64,28 +64,28 @@ def seal_entry(place: tuple[int, int, int], changes: Changes, envelope: Envelope
     return _HEAD.pack(key.public_key().public_bytes_raw(), signature, envelope.recipient) + sealed
 
 
-def open_entry(entry: Entry, binder: Binder, signers: Container[bytes] | None = None) -> Changes | None:
+def open_entry(entry: Entry, manifest: RecoveryManifest, signers: Container[bytes] | None = None) -> Changes | None:
     """None if it is damaged, or its key is gone, or none of these has signed it."""
     with contextlib.suppress(InvalidSignature, ValueError, struct.error):
         (signer, signature, recipient), sealed = _HEAD.unpack_from(entry.sealed), entry.sealed[_HEAD.size :]
-        if (secret := binder.entry_keys.get(recipient)) and (signers is None or signer in signers):
+        if (secret := manifest.entry_keys.get(recipient)) and (signers is None or signer in signers):
             digest = _digest((entry.shard, entry.term, entry.number), recipient, sealed)
             Ed25519PublicKey.from_public_bytes(signer).verify(signature, digest)
             return open_envelope(secret, "entry", sealed, Changes)
     return None
 
 
-async def unfolded(found: Entries, binder: Binder, signers: Container[bytes] | None = None) -> Unfolded:
-    """The binder must have been read after the entries, or a checkpoint may have deleted some in between."""
+async def unfolded(found: Entries, manifest: RecoveryManifest, signers: Container[bytes] | None = None) -> Unfolded:
+    """The recovery manifest must have been read after the entries, or a checkpoint may have deleted some in between."""
     terms, is_whole = list[list[Changes]](), found.is_whole
-    ends = {binder.folded[:2]: binder.folded[2]}
-    later = (entry for entry in found.entries if entry.stamp > binder.folded)
+    ends = {manifest.folded[:2]: manifest.folded[2]}
+    later = (entry for entry in found.entries if entry.stamp > manifest.folded)
     for term, entries in groupby(later, lambda entry: entry.stamp[:2]):
         opened, numbers = dict[int, Changes](), set[int]()
         async for some in paced(entries, ENTRIES_A_STEP):
             numbers.update(entry.number for entry in some)
-            opened |= {entry.number: its for entry in some if (its := open_entry(entry, binder, signers))}
-        unbroken = binder.folded[2] if binder.folded[:2] == term else 0
+            opened |= {entry.number: its for entry in some if (its := open_entry(entry, manifest, signers))}
+        unbroken = manifest.folded[2] if manifest.folded[:2] == term else 0
         while unbroken + 1 in opened:
             unbroken += 1
         is_intact = numbers == opened.keys() and all(each.saved <= unbroken for each in opened.values())
@@ -97,4 +97,7 @@ async def unfolded(found: Entries, binder: Binder, signers: Container[bytes] | N
 def _without_loose_items(opened: dict[int, Changes], unbroken: int) -> list[Changes]:
     """Nobody was shown those, or told of them, and what they were made from may not have landed."""
     last = max((number for number, each in opened.items() if each.is_whole and number <= unbroken), default=0)
-    return [each if number <= last else Changes(each.facts, each.commit, each.saved) for number, each in opened.items()]
+    return [
+        each if number <= last else Changes(each.recovery_records, each.commit, each.saved)
+        for number, each in opened.items()
+    ]

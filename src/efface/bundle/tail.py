@@ -18,7 +18,7 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import astuple, replace
 
 from efface.base.config.layout import Credentials
@@ -55,7 +55,8 @@ class Tail(Struct, frozen=True):
     link: bytes = b""  # the log's hash chain up to that position
     writer: str = ""  # a node; empty after a command of the operator
     moved_to: str = ""
-    stamps: dict[str, int] = {}  # of the nodes' disks (cluster/etcd/verdict.py)
+    # Of the nodes' disks (cluster/etcd/verdict.py).
+    rollback_counters: dict[str, int] = field(name="stamps", default_factory=dict)
     parts: list[Part] = []
     entries: list[bytes] = []  # those after the parts
     recovers: int | None = None  # the generation whose own nodes made the latest claim, for a new control store

@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from efface.chaos import canaries
-from efface.chaos.history import STAMP_LOST
+from efface.chaos.history import ROLLBACK_COUNTER_LOST
 from efface.chaos.sandbox import run
 from efface.cluster.etcd.notes import whole_notes
 
@@ -135,12 +135,14 @@ class Disk:
         return " ".join(harmed)
 
     def harm(self, way: Callable[[random.Random], str], rng: random.Random) -> str:
-        """A disk whose newest stamp is destroyed is the same as an old copy of it, which the judge must know."""
-        before, harmed = self._stamp(), way(rng)
-        return f"{harmed} {STAMP_LOST}" if self._stamp() < before else harmed
+        """A disk that has lost its newest rollback counter is the same as an old copy of it, which
+        the judge must know.
+        """
+        before, harmed = self._rollback_counter(), way(rng)
+        return f"{harmed} {ROLLBACK_COUNTER_LOST}" if self._rollback_counter() < before else harmed
 
-    def _stamp(self) -> int:
-        return max((notes.stamp for notes in whole_notes(self.data / "etcd" / "notes")), default=0)
+    def _rollback_counter(self) -> int:
+        return max((notes.rollback_counter for notes in whole_notes(self.data / "etcd" / "notes")), default=0)
 
     def _files(self) -> list[Path]:
         return sorted(path for path in self.data.rglob("*") if path.is_file())

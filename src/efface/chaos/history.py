@@ -66,7 +66,7 @@ class Call(msgspec.Struct, array_like=True, gc=False):
         )
 
 
-STAMP_LOST = "stamp_lost"  # in the detail of a fault that damaged files
+ROLLBACK_COUNTER_LOST = "stamp_lost"  # in the detail of a fault that damaged files
 
 
 class Event(msgspec.Struct):

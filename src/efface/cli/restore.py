@@ -136,7 +136,7 @@ def restore(
     else:
         if _loses_no_write(done.survey):
             say("The writes since the snapshot come back from the bundle. `efface status` will warn if any is missing.")
-        elif done.survey.folders and done.survey.keeps_carbons:
+        elif done.survey.folders and done.survey.keeps_write_backups:
             say("Those of which the bundle has copies come back from there.")
         elif not done.survey.folders:
             taken_ms = done.survey.remains.state.snapshots.by_id[done.survey.snapshot].at_ms
@@ -178,7 +178,7 @@ async def _check(source: Source) -> None:
 
 def _loses_no_write(found: Survey) -> bool:
     state = found.remains.state
-    is_whole = found.keeps_carbons and not found.folders and found.restorable[found.snapshot]
+    is_whole = found.keeps_write_backups and not found.folders and found.restorable[found.snapshot]
     return is_whole and all(state.snapshots.is_made_whole(found.snapshot, n) for n in range(len(state.shards)))
 
 

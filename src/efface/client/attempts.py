@@ -9,14 +9,14 @@ from contextlib import suppress
 
 from efface.base.latency import Budget
 from efface.client.access import Node
-from efface.client.lookout import Lookout
+from efface.client.node_health import NodeHealth
+from efface.client.reply_watcher import Hedge, NodeReplyWatcher, Patience
 from efface.client.response import Response
 from efface.client.routing import ROUTES, Router
 from efface.client.searches import Search
 from efface.client.transport import Transport
 from efface.client.turns import AT_ONCE, Lane
-from efface.client.vigil import Hedge, NodeVigil, Patience
-from efface.client.waiting import KeptConnectionLost, Vigil, is_interruption
+from efface.client.waiting import KeptConnectionLost, ReplyWatcher, is_interruption
 
 READ_PATIENCE_S = 2.0  # how long a light read's first try waits for its reply
 SILENCE_S = 0.4  # how long it waits for a node that answers no probe either
@@ -57,11 +57,11 @@ class Ailing:
 
 
 class Attempts:
-    def __init__(self, router: Router, lookout: Lookout, transport: Transport) -> None:
-        self._router, self._lookout, self._transport = router, lookout, transport
+    def __init__(self, router: Router, node_health: NodeHealth, transport: Transport) -> None:
+        self._router, self._node_health, self._transport = router, node_health, transport
         self._hedges = Budget(SAVED_TRIES)
         self.ailing = Ailing()
-        self._unstreamed: set[Vigil] = set()  # the searches that are under way as plain HTTP
+        self._unstreamed: set[ReplyWatcher] = set()  # the searches that are under way as plain HTTP
 
     async def make(self, call: Call, node: Node, wait_s: float, silence_s: float) -> Response:
         """Gives the node up after `wait_s`, or after `silence_s` in which it has answered nothing at all."""
@@ -74,49 +74,49 @@ class Attempts:
         return await self._ask(call, node, wait_s, silence_s, lambda late: self._hedge(call, late))
 
     async def _ask(self, call: Call, node: Node, wait_s: float, silence_s: float, hedge: Hedge | None) -> Response:
-        lookout, under_way = self._lookout, self._router.under_way[call.lane][node]
-        vigil = NodeVigil(lookout, node, silence_s, hedge)
+        node_health, under_way = self._node_health, self._router.under_way[call.lane][node]
+        watcher = NodeReplyWatcher(node_health, node, silence_s, hedge)
         try:
-            under_way.add(vigil)
-            response = await self._exchange(call, node, wait_s, vigil)
+            under_way.add(watcher)
+            response = await self._exchange(call, node, wait_s, watcher)
         except OSError as error:
             if is_interruption(error):
                 raise
-            waited_s = time.monotonic() - vigil.began
-            if vigil.answer:
-                lookout.reads.note(node, 2 * waited_s)  # a guess, since nobody waits to see
-                call.tried[-1], answer = vigil.answer  # if that is partial, this node may yet have a whole one
+            waited_s = time.monotonic() - watcher.began
+            if watcher.answer:
+                node_health.reads.note(node, 2 * waited_s)  # a guess, since nobody waits to see
+                call.tried[-1], answer = watcher.answer  # if that is partial, this node may yet have a whole one
                 return answer
-            if hedge and isinstance(error, TimeoutError) and lookout.was_heard(node, time.monotonic() - SILENCE_S):
+            if hedge and isinstance(error, TimeoutError) and node_health.was_heard(node, time.monotonic() - SILENCE_S):
                 self._note_failed_read(call, node)  # it may only be waiting for a lost shard, as any node would
             elif not isinstance(error, KeptConnectionLost):
-                lookout.shun(node, waited_s, error)
+                node_health.shun(node, waited_s, error)
             raise
         finally:
-            under_way.discard(vigil)
+            under_way.discard(watcher)
         if response.status >= 500:
-            lookout.suspect(node)
+            node_health.suspect(node)
         else:
-            lookout.heard(node)
+            node_health.heard(node)
         if hedge and response.status >= 500:
             self._note_failed_read(call, node)
         elif hedge and response.status != 429:  # a node that sheds its load does so quickly
-            lookout.reads.note(node, time.monotonic() - vigil.began)
+            node_health.reads.note(node, time.monotonic() - watcher.began)
         return response
 
-    async def _exchange(self, call: Call, node: Node, wait_s: float, vigil: Vigil) -> Response:
+    async def _exchange(self, call: Call, node: Node, wait_s: float, watcher: ReplyWatcher) -> Response:
         transport = self._transport
         if not isinstance(search := call.body, Search):
-            return await transport.exchange(node, node.request(call.method, call.path, search), wait_s, vigil)
+            return await transport.exchange(node, node.request(call.method, call.path, search), wait_s, watcher)
         streams = transport.streams()
         if search.fits_a_frame and (stream := streams.to(node)):
-            return await streams.search(stream, search, wait_s, vigil)
+            return await streams.search(stream, search, wait_s, watcher)
         request, overlaps = node.request(call.method, call.path, search.http_body()), bool(self._unstreamed)
         try:
-            self._unstreamed.add(vigil)
-            response = await transport.exchange(node, request, wait_s, vigil)
+            self._unstreamed.add(watcher)
+            response = await transport.exchange(node, request, wait_s, watcher)
         finally:
-            self._unstreamed.discard(vigil)
+            self._unstreamed.discard(watcher)
         if response.is_direct and (overlaps or streams.are_in_use) and not streams.to(node):
             streams.want(node)
         return response
@@ -124,9 +124,9 @@ class Attempts:
     def _note_failed_read(self, call: Call, node: Node) -> None:
         """A tenant whose reads fail everywhere would drive all others to the luckiest node."""
         if call not in self.ailing:
-            self._lookout.reads.note_failure(node)
+            self._node_health.reads.note_failure(node)
 
-    def _hedge(self, call: Call, late: NodeVigil) -> bool:
+    def _hedge(self, call: Call, late: NodeReplyWatcher) -> bool:
         if late.is_past_hedging:
             self.ailing.add(call)
         if call in self.ailing:

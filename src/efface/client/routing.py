@@ -12,7 +12,7 @@ from typing import get_args
 
 from efface.base.latency import Latencies
 from efface.client.access import Node
-from efface.client.lookout import Lookout
+from efface.client.node_health import NodeHealth
 from efface.client.turns import AT_ONCE, Lane
 
 ROUTE_S = 60.0
@@ -31,8 +31,8 @@ class _Route:
 
 
 class Router:
-    def __init__(self, nodes: Sequence[Node], lookout: Lookout) -> None:
-        self.nodes, self._lookout = nodes, lookout
+    def __init__(self, nodes: Sequence[Node], node_health: NodeHealth) -> None:
+        self.nodes, self._node_health = nodes, node_health
         self._routes: dict[str, _Route] = {}
         self._turn = random.randrange(len(nodes))
         # Sets and not counts, since threads may share them.
@@ -46,50 +46,50 @@ class Router:
         if len(self.nodes) == 1:
             return self.nodes[0]
         if was_shed and len(replicas := self._ready_replicas(tenant)) > 1:
-            return min(replicas, key=lambda node: (tried.count(node), self._lookout.reads.rank(node)))
+            return min(replicas, key=lambda node: (tried.count(node), self._node_health.reads.rank(node)))
         self._turn += 1
-        lookout, turn, under_way = self._lookout, self._turn, self.under_way[lane]
+        node_health, turn, under_way = self._node_health, self._turn, self.under_way[lane]
         for nodes in (self._route(tenant), self.nodes):
             untried = [node for node in nodes if node not in tried] if tried else nodes
             if untried and (node := self._in_turn(untried[turn % len(untried)], untried, lane == "read")):
                 if len(under_way[node]) < CROWDED:
                     return node
-                node = min([node, *filter(lookout.is_prompt, untried)], key=lambda each: len(under_way[each]))
+                node = min([node, *filter(node_health.is_prompt, untried)], key=lambda each: len(under_way[each]))
                 if lane == "read" or len(under_way[node]) < CROWDED:
                     return node
                 with_room = [each for each in untried if len(under_way[each]) < CROWDED]
-                return await lookout.find(with_room, CROWDED_WAIT_S) or node
-        if untried and (found := await lookout.find([*untried[turn % len(untried) :], *untried])):
+                return await node_health.find(with_room, CROWDED_WAIT_S) or node
+        if untried and (found := await node_health.find([*untried[turn % len(untried) :], *untried])):
             return found
-        if untried and lookout.refusing:  # their refusal is believed only once all have been asked
-            return min(untried, key=lambda node: not lookout.is_present(node))
-        return min(self.nodes, key=lambda node: (not lookout.is_present(node), tried.count(node)))
+        if untried and node_health.refusing:  # their refusal is believed only once all have been asked
+            return min(untried, key=lambda node: not node_health.is_present(node))
+        return min(self.nodes, key=lambda node: (not node_health.is_present(node), tried.count(node)))
 
     def _in_turn(self, its_turn: Node, nodes: Sequence[Node], is_hedged: bool) -> Node | None:
         """Only a call that will be hedged tries out a node that has been slow. For the others, a probe does."""
-        lookout = self._lookout
-        latencies = lookout.reads if is_hedged else lookout.probes
-        lookout.keep_watching(its_turn)
-        if not lookout.is_ready(its_turn):
-            lookout.look_again(its_turn)
-        elif latencies.takes_turn(its_turn, filter(lookout.is_ready, nodes)):
+        node_health = self._node_health
+        latencies = node_health.reads if is_hedged else node_health.probes
+        node_health.keep_watching(its_turn)
+        if not node_health.is_ready(its_turn):
+            node_health.look_again(its_turn)
+        elif latencies.takes_turn(its_turn, filter(node_health.is_ready, nodes)):
             return its_turn
         elif latencies.is_due_a_trial(its_turn):
             if is_hedged:
                 return its_turn
-            lookout.probe(its_turn)
-        return _quick_one(list(filter(lookout.is_ready, nodes)), latencies)
+            node_health.probe(its_turn)
+        return _quick_one(list(filter(node_health.is_ready, nodes)), latencies)
 
     def stand_in(self, tenant: str | None, asked: Sequence[Node]) -> Node | None:
         """For a further copy of a read. If several replicas are late with it, no other node would be quicker."""
         replicas = self._ready_replicas(tenant)
         for nodes in (replicas, self.nodes if len(replicas) < 2 else ()):
-            if ready := [node for node in nodes if node not in asked and self._lookout.is_ready(node)]:
-                return _quick_one(ready, self._lookout.reads)
+            if ready := [node for node in nodes if node not in asked and self._node_health.is_ready(node)]:
+                return _quick_one(ready, self._node_health.reads)
         return None
 
     def _ready_replicas(self, tenant: str | None) -> list[Node]:
-        return list(filter(self._lookout.is_ready, self._route(tenant)))
+        return list(filter(self._node_health.is_ready, self._route(tenant)))
 
     def _route(self, tenant: str | None) -> Sequence[Node]:
         route = self._routes.get(tenant) if tenant else None

@@ -25,7 +25,7 @@ from efface.client.attempts import READ_PATIENCE_S, SAVED_TRIES, SILENCE_S, Atte
 from efface.client.encoding import tenant_path
 from efface.client.forks import PerProcess
 from efface.client.halving import after_some
-from efface.client.lookout import Lookout
+from efface.client.node_health import NodeHealth
 from efface.client.response import Response
 from efface.client.routing import Router
 from efface.client.searches import Search
@@ -217,8 +217,8 @@ class _Unproven:
 
 
 def _routing(nodes: Sequence[Node], transport: Transport) -> tuple[Router, Attempts]:
-    router = Router(nodes, lookout := Lookout(nodes, transport))
-    return router, Attempts(router, lookout, transport)
+    router = Router(nodes, node_health := NodeHealth(nodes, transport))
+    return router, Attempts(router, node_health, transport)
 
 
 def _holds_for(earlier: set[Node], refusal: Refused, node: Node) -> bool:

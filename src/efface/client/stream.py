@@ -15,7 +15,7 @@ from efface.client.pool import CONNECT_TIMEOUT_S
 from efface.client.recent import recent_values
 from efface.client.response import Response
 from efface.client.searches import Search
-from efface.client.waiting import KeptConnectionLost, Vigil, Watch, timed_out
+from efface.client.waiting import KeptConnectionLost, ReplyWatcher, Watch, timed_out
 
 CANCELLED_WITHIN_S = 5.0
 
@@ -60,10 +60,10 @@ class Stream(asyncio.Protocol):
             raise ConnectionRefusedError("the search stream was declined")
         return stream
 
-    async def search(self, search: Search, timeout_s: float, vigil: Vigil) -> Response:
+    async def search(self, search: Search, timeout_s: float, watcher: ReplyWatcher) -> Response:
         answered: asyncio.Future[Response | None] = self._loop.create_future()
         number = self.send(search, answered)
-        watch = Watch(timeout_s, vigil, lambda: None if answered.done() else answered.set_exception(timed_out()))
+        watch = Watch(timeout_s, watcher, lambda: None if answered.done() else answered.set_exception(timed_out()))
         try:
             return required(await answered)
         finally:

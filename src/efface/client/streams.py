@@ -17,7 +17,7 @@ from efface.client.access import Node
 from efface.client.response import Response
 from efface.client.searches import Search
 from efface.client.stream import Stream
-from efface.client.waiting import Chore, Vigil
+from efface.client.waiting import Chore, ReplyWatcher
 
 BEHIND_S = 0.02  # less than a full serving process lets a search wait, or its siblings would stay idle
 STREAMS_A_NODE = 8
@@ -34,7 +34,7 @@ class Carrier(Protocol):
     @property
     def oldest_s(self) -> float: ...
 
-    async def search(self, search: Search, timeout_s: float, vigil: Vigil) -> Response: ...
+    async def search(self, search: Search, timeout_s: float, watcher: ReplyWatcher) -> Response: ...
 
     def retire(self) -> None: ...
 
@@ -67,11 +67,11 @@ class Streams:
             self.want(node)
         return max(streams, key=attrgetter("oldest_s"))
 
-    async def search(self, stream: Carrier, search: Search, timeout_s: float, vigil: Vigil) -> Response:
+    async def search(self, stream: Carrier, search: Search, timeout_s: float, watcher: ReplyWatcher) -> Response:
         """Tells the node if the callers ask again as soon as they are answered."""
         self._waited_share += ((time.monotonic() < self._answered_s + AT_ONCE_S) - self._waited_share) / 64
         search.flags = HURRIED if self._waited_share > HURRIED_SHARE else 0
-        response = await stream.search(search, timeout_s, vigil)
+        response = await stream.search(search, timeout_s, watcher)
         self._answered_s = time.monotonic()
         return response
 

@@ -14,7 +14,7 @@ from efface.client.response import Response
 from efface.client.searches import Search
 from efface.client.stream import Stream, required
 from efface.client.streams import Streams
-from efface.client.waiting import Chore, Vigil, timed_out
+from efface.client.waiting import Chore, ReplyWatcher, timed_out
 
 
 class _Waiter:
@@ -47,13 +47,13 @@ class _Shared:
     def oldest_s(self) -> float:
         return self._stream.oldest_s
 
-    async def search(self, search: Search, timeout_s: float, vigil: Vigil) -> Response:
+    async def search(self, search: Search, timeout_s: float, watcher: ReplyWatcher) -> Response:
         waiter, waited_s = _Waiter(), 0.0
         try:
             is_sent = self._soon(self._send, search, waiter)
-            while is_sent and not waiter.ready.acquire(timeout=(tick_s := vigil.tick_s)):
+            while is_sent and not waiter.ready.acquire(timeout=(tick_s := watcher.tick_s)):
                 waited_s, is_sent = waited_s + tick_s, not self._stream.closed.is_set()
-                if is_sent and (waited_s >= timeout_s or not vigil.is_worth_waiting()):
+                if is_sent and (waited_s >= timeout_s or not watcher.is_worth_waiting()):
                     raise timed_out()
             return required(waiter.response)
         except BaseException:

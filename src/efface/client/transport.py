@@ -32,14 +32,16 @@ from efface.client.response import Response
 from efface.client.streams import Streams
 from efface.client.threaded_streams import threaded_streams
 from efface.client.turns import Lane, Turn, Turns
-from efface.client.waiting import TICK_S, Chore, KeptConnectionLost, Vigil, Watch, timed_out
+from efface.client.waiting import TICK_S, Chore, KeptConnectionLost, ReplyWatcher, Watch, timed_out
 
 READ_BYTES = 1 << 16
 
 
 class Transport(Protocol):
-    async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
-        """With no vigil it is a probe, which is sent again unseen if a kept connection breaks."""
+    async def exchange(
+        self, node: Node, request: bytes, timeout_s: float, watcher: ReplyWatcher | None = None
+    ) -> Response:
+        """With no reply watcher it is a probe, which is sent again unseen if a kept connection breaks."""
 
     def streams(self) -> Streams: ...
 
@@ -74,23 +76,25 @@ class BlockingTransport:
         self._check_process()
         return self._streams[0]
 
-    async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
+    async def exchange(
+        self, node: Node, request: bytes, timeout_s: float, watcher: ReplyWatcher | None = None
+    ) -> Response:
         self._check_process()
         pool, began = self._idle, time.monotonic()
         if kept := self._take_idle(node):
             try:
-                return self._exchange_on(kept, node, request, timeout_s, vigil)
+                return self._exchange_on(kept, node, request, timeout_s, watcher)
             except OSError as error:
                 self._close_idle(node, began)
-                _raise_unless_probe(error, vigil)
+                _raise_unless_probe(error, watcher)
         connect = partial(dial, node, min(timeout_s, CONNECT_TIMEOUT_S))
-        stream = self._dial_aside(connect, vigil) if vigil else connect()
-        if pool is not self._idle and vigil is None:
+        stream = self._dial_aside(connect, watcher) if watcher else connect()
+        if pool is not self._idle and watcher is None:
             stream.close()
             raise ConnectionAbortedError("the client was closed")
-        return self._exchange_on(stream, node, request, timeout_s, vigil)
+        return self._exchange_on(stream, node, request, timeout_s, watcher)
 
-    def _dial_aside(self, connect: Callable[[], socket.socket], vigil: Vigil) -> socket.socket:
+    def _dial_aside(self, connect: Callable[[], socket.socket], watcher: ReplyWatcher) -> socket.socket:
         """In another thread, so that a call can leave a node that does not pick up."""
         dialled: Future[socket.socket] = Future()
 
@@ -102,8 +106,8 @@ class BlockingTransport:
 
         try:
             self.start(chore)
-            while not wait([dialled], vigil.tick_s).done:
-                if not vigil.is_worth_waiting():
+            while not wait([dialled], watcher.tick_s).done:
+                if not watcher.is_worth_waiting():
                     raise timed_out()
             return dialled.result()
         except BaseException:
@@ -126,11 +130,11 @@ class BlockingTransport:
                 entry[0].close()
 
     def _exchange_on(
-        self, stream: socket.socket, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None
+        self, stream: socket.socket, node: Node, request: bytes, timeout_s: float, watcher: ReplyWatcher | None
     ) -> Response:
         pool = self._idle
         try:
-            response = _converse(stream, request, timeout_s, vigil)
+            response = _converse(stream, request, timeout_s, watcher)
         except BaseException:
             reset_on_close(stream)
             stream.close()
@@ -168,11 +172,11 @@ class BlockingTransport:
                 stream.close()
 
 
-def _raise_unless_probe(error: OSError, vigil: Vigil | None) -> None:
+def _raise_unless_probe(error: OSError, watcher: ReplyWatcher | None) -> None:
     """For the failure of a kept connection."""
     if not isinstance(error, ConnectionError):
         raise error
-    if vigil:
+    if watcher:
         raise KeptConnectionLost(error.strerror or str(error)) from error
 
 
@@ -182,7 +186,7 @@ def _is_ready(stream: socket.socket, event: int, timeout_s: float) -> bool:
     return bool(poll.poll(timeout_s * 1000))
 
 
-def _converse(stream: socket.socket, request: bytes, timeout_s: float, vigil: Vigil | None) -> Response:
+def _converse(stream: socket.socket, request: bytes, timeout_s: float, watcher: ReplyWatcher | None) -> Response:
     response, unsent = Response(), memoryview(request)
     while not response.complete:
         try:
@@ -196,9 +200,9 @@ def _converse(stream: socket.socket, request: bytes, timeout_s: float, vigil: Vi
             writes = bool(unsent) if isinstance(want, BlockingIOError) else isinstance(want, ssl.SSLWantWriteError)
             waited_s = 0.0
             event = select.POLLOUT if writes else select.POLLIN
-            while not _is_ready(stream, event, tick_s := vigil.tick_s if vigil else TICK_S):
+            while not _is_ready(stream, event, tick_s := watcher.tick_s if watcher else TICK_S):
                 waited_s += tick_s
-                if waited_s >= timeout_s or (vigil and not vigil.is_worth_waiting()):
+                if waited_s >= timeout_s or (watcher and not watcher.is_worth_waiting()):
                     raise timed_out() from None
     return response
 
@@ -225,12 +229,14 @@ class AsyncioTransport:
         elif loop is not self._loop or self._pid != os.getpid():
             raise RuntimeError("this AsyncClient is in use by another event loop or process: make one for each")
 
-    async def exchange(self, node: Node, request: bytes, timeout_s: float, vigil: Vigil | None = None) -> Response:
+    async def exchange(
+        self, node: Node, request: bytes, timeout_s: float, watcher: ReplyWatcher | None = None
+    ) -> Response:
         self._check_loop()
         loop = asyncio.get_running_loop()
         pool = self._pools.get(node) or self._pools.setdefault(node, Pool(node, self._pace))
         limit = asyncio.timeout(None)
-        began, watch = loop.time(), Watch(timeout_s, vigil, partial(limit.reschedule, -math.inf))
+        began, watch = loop.time(), Watch(timeout_s, watcher, partial(limit.reschedule, -math.inf))
         try:
             async with limit:
                 if connection := pool.take_idle():
@@ -238,7 +244,7 @@ class AsyncioTransport:
                         return await pool.exchange(connection, request, watch.renew)
                     except OSError as error:
                         pool.close_idle(began)
-                        _raise_unless_probe(error, vigil)
+                        _raise_unless_probe(error, watcher)
                 watch.deadline = loop.time() + min(timeout_s, CONNECT_TIMEOUT_S)
                 connection = await pool.take_next()
                 watch.renew()

@@ -25,7 +25,7 @@ def timed_out() -> TimeoutError:
     return TimeoutError(errno.ETIMEDOUT, "timed out")
 
 
-class Vigil(Protocol):
+class ReplyWatcher(Protocol):
     tick_s: float  # until it is asked next
 
     def is_worth_waiting(self) -> bool:
@@ -33,12 +33,12 @@ class Vigil(Protocol):
 
 
 class Watch:
-    """Asks a try's vigil after each tick of the event loop's clock, and calls `expire` when it is time to give up."""
+    """Asks a try's watcher after each tick of the event loop's clock, and calls `expire` when it is time to give up."""
 
-    __slots__ = ("_expire", "_loop", "_timeout_s", "_timer", "_vigil", "deadline")
+    __slots__ = ("_expire", "_loop", "_timeout_s", "_timer", "_watcher", "deadline")
 
-    def __init__(self, timeout_s: float, vigil: Vigil | None, expire: Callable[[], object]) -> None:
-        self._vigil, self._expire, self._loop = vigil, expire, asyncio.get_running_loop()
+    def __init__(self, timeout_s: float, watcher: ReplyWatcher | None, expire: Callable[[], object]) -> None:
+        self._watcher, self._expire, self._loop = watcher, expire, asyncio.get_running_loop()
         self._timeout_s, self.deadline = timeout_s, (now := self._loop.time()) + timeout_s
         self._tick_later(now)
 
@@ -49,13 +49,13 @@ class Watch:
         self._timer.cancel()
 
     def _tick_later(self, now: float) -> None:
-        tick_s = self._vigil.tick_s if self._vigil else TICK_S
+        tick_s = self._watcher.tick_s if self._watcher else TICK_S
         self._timer = self._loop.call_later(tick_s, self._tick, now + tick_s)
 
     def _tick(self, due: float) -> None:
         if (now := self._loop.time()) > due + BEHIND_S:
             self._timer = self._loop.call_later(BEHIND_S, self._tick, math.inf)
-        elif now >= self.deadline or (self._vigil and not self._vigil.is_worth_waiting()):
+        elif now >= self.deadline or (self._watcher and not self._watcher.is_worth_waiting()):
             self._expire()
         else:
             self._tick_later(now)

@@ -7,7 +7,7 @@ The voters may only be cut off, and run on (models/restart.py). So the node that
 3. takes the longest of their logs and the bundle's, which has all that the old side ever acknowledged;
 4. ends it with the entry that begins a new era, and founds a control store as its only voter.
 
-The others then start again in that era, and the overseer adds voters as usual. Nobody is revoked here.
+The others then start again in that era, and the controller adds voters as usual. Nobody is revoked here.
 A node secedes only for a higher era than it has before, so of two attempts at once at most the later succeeds.
 
 Where a majority of all nodes can outlive the voters, the nodes ask themselves. So they do if etcd loses half of its

@@ -59,7 +59,7 @@ def _preparing(slice_: Slice, due: list[Held]) -> AbstractAsyncContextManager[No
 
 def has_replaced_rows(slice_: Slice) -> bool:
     """Whether searches read, or are about to read, versions that have been replaced in the files."""
-    return bool(slice_.context.env.board.serving(slice_.shard) & 1 and slice_.unconfirmed.replaced())
+    return bool(slice_.context.env.counters.serving(slice_.shard) & 1 and slice_.unconfirmed.replaced())
 
 
 def awaits_new_primary(slice_: Slice) -> bool:

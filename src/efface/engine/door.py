@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from efface.base.digests import united, unpack
-from efface.base.items import Body, Head, Item, Kind, artifact_detail, namesakes_of, outline_of, vacant_outline
+from efface.base.items import Body, Head, Item, Kind, artifact_detail, namesakes_of, outline_of, placeholder_outline
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.redactions import Redaction
 from efface.cluster.control.state import ClusterState
@@ -41,7 +41,10 @@ class Surroundings(Protocol):
         """Whether the item is alive, will be rebuilt or has yet to come."""
 
     def may_be_reposted(self, artifact: bytes) -> bool:
-        """Whether the facts may yet show that a later post of it is lost. Their replay then judges its children."""
+        """Whether the recovery records may yet show that a later post of it is lost.
+
+        Their replay then judges its children.
+        """
 
     def names_erased_person(self, head: Head, body: Body) -> bool:
         """Whether an artifact's id, kind or recipe does."""
@@ -239,7 +242,7 @@ def last_stub(inside: Surroundings, item: Item) -> Item:
     """A head with no body, unless a lost post may come again for its children."""
     head, post = item.head, awaited_post(inside, item)
     sources = for_stub(head.sources, is_erased=inside.lineage.judge(head).is_dead)
-    return Item(replace(head, sources=sources, job="", purged=True), vacant_outline(post) if post else None)
+    return Item(replace(head, sources=sources, job="", purged=True), placeholder_outline(post) if post else None)
 
 
 def awaited_post(inside: Surroundings, artifact: Item) -> int:

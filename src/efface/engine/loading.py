@@ -73,15 +73,15 @@ async def read_content(slice_: Slice) -> None:
     store, env = slice_.segment_store, slice_.context.env
 
     async def check(segment: Segment) -> None:
-        async with aclosing(store.parcels(segment, with_frames=False)) as parcels:
-            async for parcel in parcels:
+        async with aclosing(store.raw_batches(segment, with_frames=False)) as raw_batches:
+            async for raw_batch in raw_batches:
                 slice_.require_open()
-                env.metrics["efface_start_checked_bytes_total"] += parcel.nbytes
+                env.metrics["efface_start_checked_bytes_total"] += raw_batch.nbytes
                 if (index := slice_.index).has_spare_memory:
-                    heads = parcel.heads()
+                    heads = raw_batch.heads()
                     keys = slice_.unconfirmed.masked(heads.keys)
                     index.cache(
-                        keys, heads.fields["chunks"], partial(Fine.of_blocks, parcel.blocks(), model=index.model)
+                        keys, heads.fields["chunks"], partial(Fine.of_blocks, raw_batch.blocks(), model=index.model)
                     )
 
     with slice_.closing_on_failure():

@@ -2,29 +2,33 @@
 
 from typing import Any, ClassVar, Generic
 
+from msgspec import field
+
 from efface.api import schemas as s
 from efface.api.periods import Span
 from efface.base.net.rpc import Call, Reply
-from efface.proof.custody import Clean, Debt
+from efface.proof.custody import Clean, PurgeTask
 
 
-class Discharge(Call[Clean]):
-    """Succeeds only if nothing of the debt is found after the purge."""
+class PurgeAndVerify(Call[Clean]):
+    """Succeeds only if nothing that the purge task covers is found after the purge."""
+
+    wire_name = "Discharge"
 
     position: int  # the callee first applies the log this far
-    debt: Debt
+    purge_task: PurgeTask = field(name="debt")
 
 
-class DischargeReplica(Discharge):
-    pass
+class PurgeAndVerifyReplica(PurgeAndVerify):
+    wire_name = "DischargeReplica"
 
 
-class DropReplica(Discharge):
+class DropReplica(PurgeAndVerify):
     """Of a node that is no longer a member of the shard."""
 
 
-class DischargeCache(Discharge):
-    pass
+class PurgeAndVerifyCache(PurgeAndVerify):
+    wire_name = "DischargeCache"
 
 
 class ListIncomplete(Call[bytes]):

@@ -21,7 +21,7 @@ from efface.erasure import calls
 from efface.erasure.driver import sign
 from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import Batch
-from efface.proof.custody import Clean, Debt
+from efface.proof.custody import Clean, PurgeTask
 from efface.proof.receipt import Receipt, Signer
 from efface.shard.calls import HasOpenErasure, IsOutgrown
 from efface.shard.replication.steering import needed
@@ -102,10 +102,10 @@ class NodeCustodian:
                 await (asyncio.sleep(TICK_S) if self._ledger.tally.open else self._follower.changed.wait(60))
                 if self._due() and not self._state.nodes[self._env.node].stray_key:
                     self._first_s, self._looked_s = None, now_s()
-                    positions, debts = self._owed()
-                    if debts:
-                        self._busy.update(debt.shard for debt in debts)
-                        passes.start(self._pass(positions, debts))
+                    positions, purge_tasks = self._owed()
+                    if purge_tasks:
+                        self._busy.update(purge_task.shard for purge_task in purge_tasks)
+                        passes.start(self._pass(positions, purge_tasks))
         raise AssertionError("unreachable")
 
     def _unsigned(self, but: Container[int]) -> list[tuple[int, Batch]]:
@@ -124,8 +124,8 @@ class NodeCustodian:
             if batch.position > signed[shard]
         ]
 
-    def _owed(self) -> tuple[list[int], list[Debt]]:
-        """The position of each receipt, in order, and the debts through the last."""
+    def _owed(self) -> tuple[list[int], list[PurgeTask]]:
+        """The position of each receipt, in order, and the purge tasks through the last."""
         ledger, due = self._ledger, self._unsigned(but=self._busy)
         owed: dict[int, list[Batch]] = {}
         positions, position, share = list[int](), 0, 0
@@ -139,13 +139,14 @@ class NodeCustodian:
             share += len(batch.kinds)
             owed.setdefault(shard, []).append(batch)
         return [*positions, position], [
-            ledger.debt(self._logged, shard, position, batches) for shard, batches in owed.items()
+            ledger.purge_task(self._logged, shard, position, batches) for shard, batches in owed.items()
         ]
 
-    async def _pass(self, positions: list[int], debts: list[Debt]) -> None:
+    async def _pass(self, positions: list[int], purge_tasks: list[PurgeTask]) -> None:
         async with TaskGroup() as group:
             cleaning = {
-                group.start(attempt(self._discharge(calls.DischargeReplica, debt))): debt.shard for debt in debts
+                group.start(attempt(self._purge_and_verify(calls.PurgeAndVerifyReplica, purge_task))): purge_task.shard
+                for purge_task in purge_tasks
             }
             while cleaning:
                 done, _ = await asyncio.wait(cleaning, timeout=STRAGGLER_S)
@@ -154,11 +155,13 @@ class NodeCustodian:
                     await attempt(self._sign(positions, clean))
                 self._busy -= finished.keys()
 
-    async def _discharge(self, kind: type[calls.Discharge], debt: Debt) -> list[Clean]:
+    async def _purge_and_verify(self, kind: type[calls.PurgeAndVerify], purge_task: PurgeTask) -> list[Clean]:
         """A node's receipt covers its replica and its caches. They come last, since the replica can fill them."""
         env = self._env
-        results = [await env.net.call(env.store_of(env.node, debt.shard), kind(self._state.position, debt), PASS_S)]
-        call = calls.DischargeCache(self._state.position, debt)
+        results = [
+            await env.net.call(env.store_of(env.node, purge_task.shard), kind(self._state.position, purge_task), PASS_S)
+        ]
+        call = calls.PurgeAndVerifyCache(self._state.position, purge_task)
         for worker in range(env.settings.workers):
             results.append(await env.net.call(Address(env.node, "serve", worker), call, CACHE_S))
         return results
@@ -215,5 +218,5 @@ class NodeCustodian:
             merged = me not in shard.unmerged
             if me in shard.holders and unneeded and merged and not state.nodes[me].stray_key:
                 await self._follower.published(state.position)
-                clean = await self._discharge(calls.DropReplica, Debt(number, state.position, whole=True))
+                clean = await self._purge_and_verify(calls.DropReplica, PurgeTask(number, state.position, whole=True))
                 await self._follower.propose(c.Release(number, shard.epoch, self._receipt(clean)))

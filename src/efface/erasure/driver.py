@@ -1,7 +1,7 @@
-"""The one way from a debt to a receipt, for every holder of copies: note a baseline, purge, verify, sign.
+"""The one way from a purge task to a receipt, for every holder of copies: note a baseline, purge, verify, sign.
 
-`discharge` runs in the process that can reach the copies, and `sign` in the coordinator. Nothing that the purge says or
-does is handed to the verifier, so a purge that skips any step gets no receipt.
+`purge_and_verify` runs in the process that can reach the copies, and `sign` in the coordinator. Nothing that the purge
+says or does is handed to the verifier, so a purge that skips any step gets no receipt.
 """
 
 import logging
@@ -14,7 +14,7 @@ from efface.base.parts import in_parts
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
-from efface.proof.custody import Clean, Debt, Leftovers
+from efface.proof.custody import Clean, Leftovers, PurgeTask
 from efface.proof.receipt import Receipt, Signer
 
 log = logging.getLogger(__name__)
@@ -28,24 +28,26 @@ Counts = dict[bytes, list[int]]  # as in `Counted`
 class Custodian(Protocol[Baseline]):
     """A replica, a former replica, a result cache or the snapshots. A step may raise Unavailable, and is repeated."""
 
-    async def verify_from(self, debt: Debt) -> Baseline:
+    async def verify_from(self, purge_task: PurgeTask) -> Baseline:
         """The verifier's own note of what is held before the purge, so that later writes are not taken for remains."""
 
-    async def purge(self, debt: Debt) -> None:
+    async def purge(self, purge_task: PurgeTask) -> None:
         """What it logs for the certificate to count proves nothing."""
 
-    async def verify(self, debt: Debt, baseline: Baseline) -> Clean | Leftovers:
-        """Looks for all of the debt in what is stored, and ends with `verdict`."""
+    async def verify(self, purge_task: PurgeTask, baseline: Baseline) -> Clean | Leftovers:
+        """Looks for all that the purge task covers in what is stored, and ends with `verdict`."""
 
 
-async def discharge(env: Environment, custodian: Custodian[Baseline], debt: Debt) -> Clean:
+async def purge_and_verify(env: Environment, custodian: Custodian[Baseline], purge_task: PurgeTask) -> Clean:
     """Raises Unavailable if anything is left."""
-    baseline = await custodian.verify_from(debt)
-    await custodian.purge(debt)
-    result = await custodian.verify(debt, baseline)
+    baseline = await custodian.verify_from(purge_task)
+    await custodian.purge(purge_task)
+    result = await custodian.verify(purge_task, baseline)
     if isinstance(result, Leftovers):
-        report(env, debt.shard, result)
-        raise Unavailable(f"verification of shard {debt.shard} found leftovers: {', '.join(sorted(result.found))}")
+        report(env, purge_task.shard, result)
+        raise Unavailable(
+            f"verification of shard {purge_task.shard} found leftovers: {', '.join(sorted(result.found))}"
+        )
     return result
 
 

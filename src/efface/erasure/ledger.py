@@ -27,9 +27,9 @@ from msgspec.structs import replace
 from efface.base.digests import unpack
 from efface.cluster.control import commands as c
 from efface.cluster.control import ranges
-from efface.cluster.control.debts import debt_of
 from efface.cluster.control.local_log import Tombstones
 from efface.cluster.control.model import owner_of
+from efface.cluster.control.purge_tasks import purge_task_of
 from efface.cluster.control.redactions import Redactions
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
@@ -37,7 +37,7 @@ from efface.cluster.control.upgrade import awaited_keys, exposed_nodes
 from efface.erasure.ledger_store import STATES, Batch, LedgerStore, Proven, Step, advance
 from efface.erasure.outside import EVERYTHING, OutsideLedger
 from efface.proof.completion import Custodian
-from efface.proof.custody import Asked, Debt
+from efface.proof.custody import Asked, PurgeTask
 from efface.proof.documents import LOST_CLUSTER, RESTORE
 from efface.proof.receipt import Receipt
 
@@ -111,7 +111,7 @@ class Ledger:
     - It completes only when each custodian of each of its tenant's shards has a receipt at or past its position, or
       has stopped being a custodian in a way that its certificate lists.
     - A receipt counts only for the disk and the boot that were verified: one that may have lost items loses it.
-    - A custodian's `debt` comes from here, with the struck records added, and from nowhere else.
+    - A custodian's `purge_task` comes from here, with the struck records added, and from nowhere else.
     """
 
     def __init__(self, state: ClusterState, tally: Tally, book: LedgerStore) -> None:
@@ -143,7 +143,7 @@ class Ledger:
         receipt = self.tally.receipts.get(custodian, {}).get(shard)
         return receipt.position if receipt else 0
 
-    def debt(self, logged: Tombstones, shard: int, position: int, batches: Iterable[Batch]) -> Debt:
+    def purge_task(self, logged: Tombstones, shard: int, position: int, batches: Iterable[Batch]) -> PurgeTask:
         """`batches` are all of the shard's open ones through the position that the custodian has not signed for."""
         parts: dict[bytes, list[bytes]] = {}
         asked: dict[bytes, list[Asked]] = {}
@@ -152,8 +152,10 @@ class Ledger:
             asked.setdefault(batch.tenant, []).append(
                 Asked(batch.position, len(batch.kinds), self._owned(shard, batch))
             )
-        debt = debt_of(self.state, logged, shard, position, {tenant: b"".join(some) for tenant, some in parts.items()})
-        return replace(debt, asked=asked)
+        purge_task = purge_task_of(
+            self.state, logged, shard, position, {tenant: b"".join(some) for tenant, some in parts.items()}
+        )
+        return replace(purge_task, asked=asked)
 
     def _owned(self, shard: int, batch: Batch) -> ranges.Edges:
         """At the batch's entry. An earlier release's checkpoint does not say, and then it is the present ranges."""
@@ -226,7 +228,7 @@ class Ledger:
                 tally.receipts.pop(command.node, None)  # they were for another disk
             case c.Suspect():
                 tally.receipts.get(command.node, {}).pop(command.shard, None)
-            case c.Regroup() | c.GiveUp(copies=[_, *_]) if not self.state.shards[command.shard].trusted:
+            case c.MergePartial() | c.GiveUp(copies=[_, *_]) if not self.state.shards[command.shard].trusted:
                 for receipts in tally.receipts.values():  # a former primary may bring a subject that none of them had
                     receipts.pop(command.shard, None)
             case c.Revoke(abandons=True):

@@ -17,8 +17,8 @@ from efface.api.outside import Level
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.cluster.control import commands as c
 from efface.cluster.control import redactions
-from efface.cluster.control.debts import debt_of
 from efface.cluster.control.local_log import Tombstones
+from efface.cluster.control.purge_tasks import purge_task_of
 from efface.cluster.control.state import ClusterState
 from efface.erasure.ledger_store import Batch, Proven
 from efface.proof.completion import Custodian
@@ -100,8 +100,10 @@ class OutsideLedger:
     def _gather_named(self, tenant: bytes, batches: list[Batch]) -> None:
         """The records that the erasures name, strike or retire. Those that they reach by a subject have been logged."""
         targets = (target for batch in batches for target in zip(unpack(batch.digests), batch.kinds, strict=True))
-        debt = debt_of(self._state, self._logged, 0, 0, {tenant: b"".join(batch.digests for batch in batches)})
-        if keys := b"".join([*(digest for digest, kind in targets if kind == _RECORD), *debt.struck.values()]):
+        purge_task = purge_task_of(
+            self._state, self._logged, 0, 0, {tenant: b"".join(batch.digests for batch in batches)}
+        )
+        if keys := b"".join([*(digest for digest, kind in targets if kind == _RECORD), *purge_task.struck.values()]):
             self.gather(tenant, keys)
 
     def offer(self, entry: c.Entry, tenant: bytes) -> None:

@@ -3,10 +3,12 @@
 One that alone cannot dial the primary asks through another, or it would never sign, and be blamed for it.
 """
 
+from msgspec import field
+
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
 from efface.cluster.control.follower import StateFollower
-from efface.proof.custody import Debt
+from efface.proof.custody import PurgeTask
 from efface.shard.calls import LogReached
 from efface.shard.routing import PRIMARY_S, ask_primary, flush
 
@@ -15,7 +17,7 @@ class PrepareFor(Call[int]):
     """The reply is a position that the asker must reach."""
 
     position: int
-    debt: Debt
+    purge_task: PurgeTask = field(name="debt")
     signer: str
 
 
@@ -24,21 +26,21 @@ class Preparation:
         self._follower, self._env, self._state = follower, follower.env, follower.state
         self._env.net.handle(PrepareFor, self._prepare_for)
 
-    async def prepare(self, debt: Debt) -> None:
+    async def prepare(self, purge_task: PurgeTask) -> None:
         try:
-            await self._ask_primary(debt, self._env.node)
+            await self._ask_primary(purge_task, self._env.node)
         except Unavailable:
-            shard, env = self._state.shards[debt.shard], self._env
+            shard, env = self._state.shards[purge_task.shard], self._env
             if not (others := [node for node in shard.trusted if node not in (env.node, shard.primary)]):
                 raise
-            call = PrepareFor(self._state.position, debt, env.node)
-            await self._follower.reach(await env.net.call(env.store_of(others[0], debt.shard), call, PRIMARY_S))
+            call = PrepareFor(self._state.position, purge_task, env.node)
+            await self._follower.reach(await env.net.call(env.store_of(others[0], purge_task.shard), call, PRIMARY_S))
 
     async def _prepare_for(self, call: PrepareFor) -> int:
         await self._follower.reach(call.position)
-        await self._ask_primary(call.debt, call.signer)
+        await self._ask_primary(call.purge_task, call.signer)
         return self._state.position
 
-    async def _ask_primary(self, debt: Debt, signer: str) -> None:
-        await flush(self._follower, debt.shard, signer)
-        await ask_primary(self._follower, debt.shard, LogReached, b"", debt.position, debt.erasures)
+    async def _ask_primary(self, purge_task: PurgeTask, signer: str) -> None:
+        await flush(self._follower, purge_task.shard, signer)
+        await ask_primary(self._follower, purge_task.shard, LogReached, b"", purge_task.position, purge_task.erasures)

@@ -18,10 +18,10 @@ from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.upgrade import awaited_keys
 from efface.erasure import calls
+from efface.erasure.cosigner import Cosigner
 from efface.erasure.cursors import Cursors
 from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import CASE, COMPLETE, ITS_BATCH, STATES, counts_by_kind, decode_proof, folding
-from efface.erasure.notary import Notary
 from efface.erasure.periods import within
 from efface.gate.witness import Announcer
 from efface.proof import certificate
@@ -92,7 +92,7 @@ class StatusQueries:
         self._ledger, self._db, self._signer, self._is_away = ledger, ledger.book.db, signer, is_away
         self._is_lost, self._lacks_bundle = is_lost, lacks_bundle
         self._announcer = Announcer(follower.env, follower.state)
-        self._notary = Notary(follower, ledger, signer, is_away)
+        self._cosigner = Cosigner(follower, ledger, signer, is_away)
         self._erasure_cursors = Cursors("erasures", self._erasure_at)
         self._event_cursors = Cursors("events", self._event_at)
         self._env.net.handle(calls.MayHaveLost, self._may_have_lost)
@@ -320,11 +320,11 @@ class StatusQueries:
             row.records or UNSET, folding(self._state.tenants[row.tenant]), bool(row.at_least) or UNSET,
         )  # fmt: skip
         index = row.first_leaf + row.number - row.batch
-        cosigned = await self._notary.cosigned()
+        cosigned = await self._cosigner.cosigned()
         return certificate.issue(completion, index, self._ledger.book.merkle, self._signer, cosigned, call.in_case)
 
     async def _case_lists(self, call: calls.GetCaseLists) -> object:
-        return msgspec.to_builtins(await self._notary.case_lists(call.reference, call.tenant))
+        return msgspec.to_builtins(await self._cosigner.case_lists(call.reference, call.tenant))
 
     async def _list(self, call: calls.ListErasures) -> s.Erasures:
         """Newest first. The cursor stands on the last erasure shown."""

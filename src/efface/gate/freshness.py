@@ -1,7 +1,7 @@
 """All that comes before a read: a look for a restore's claim, the freshness round, and the verdict of the lease.
 
 The round (rounds.py) finds this cluster's erasures. The lease (cluster/bundling/leasing.py) says that no other cluster
-has any, and the look (glances.py) stands in for a clock that may have stood still.
+has any, and the look (claim_checks.py) stands in for a clock that may have stood still.
 """
 
 from functools import partial
@@ -13,7 +13,7 @@ from efface.base.read_index import ReadIndex
 from efface.base.tasks import now_s
 from efface.bundle.claims import ClaimReader
 from efface.cluster.control.follower import StateFollower
-from efface.gate.glances import Glances
+from efface.gate.claim_checks import ClaimChecks
 from efface.gate.recent import RecentValues
 from efface.gate.rounds import Callback, Rounds
 
@@ -25,7 +25,7 @@ class Freshness:
     def __init__(self, follower: StateFollower, claims: ClaimReader) -> None:
         self._env, self._state = follower.env, follower.state
         self.rounds, self.recent = Rounds(follower), RecentValues(follower.env)
-        self.glances = Glances(follower, claims, self.recent, self._looked)
+        self.claim_checks = ClaimChecks(follower, claims, self.recent, self._looked)
         self.succeeded_s: float | None = None
 
     def when_fresh(self, callback: Callback, urgent: bool = False, needs_look: bool = True) -> None:
@@ -33,12 +33,12 @@ class Freshness:
 
         Erasures are urgent. They need no look, since they write to the bundle anyway.
         """
-        rounds, glances = self.rounds, self.glances
-        if rounds.urgent >= WAITING_URGENT if urgent else rounds.waiting + len(glances) >= WAITING:
+        rounds, claim_checks = self.rounds, self.claim_checks
+        if rounds.urgent >= WAITING_URGENT if urgent else rounds.waiting + len(claim_checks) >= WAITING:
             raise Overloaded("too many requests wait for a freshness round")
         judged = partial(self._judge, callback)
-        if not urgent and self._state.bundle.shared and not glances.peek() and needs_look:
-            glances.hold(judged)
+        if not urgent and self._state.bundle.shared and not claim_checks.peek() and needs_look:
+            claim_checks.hold(judged)
         else:
             rounds.begin(judged, urgent)
 
@@ -47,12 +47,12 @@ class Freshness:
             self.rounds.begin(callback)
 
     def _judge(self, callback: Callback, at: ReadIndex | None) -> None:
-        board, uptime_s = self._env.board, self._env.uptime_s()
+        counters, uptime_s = self._env.counters, self._env.uptime_s()
         if not self._state.bundle.shared:
             # Nothing outside can show that the disks are current, but a new cluster has nothing to give away.
             may_be_replaced = bool(self._state.tenants)
-        elif uptime_s < board.look_ends_s():
-            may_be_replaced = uptime_s >= board.lease_ends_s() or self.glances.saw_claim
+        elif uptime_s < counters.look_ends_s():
+            may_be_replaced = uptime_s >= counters.lease_ends_s() or self.claim_checks.saw_claim
         else:  # not even the operator is served
             self._env.metrics["efface_freshness_failures_total"] += at is not None
             at = None

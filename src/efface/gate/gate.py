@@ -20,7 +20,7 @@ class Verdict(Enum):
 
 _OPEN = Verdict.OPEN  # looking a member up costs as much as the rest of a check
 
-# Of a shard here: the board's count of its openings or 0 if it is closed, the position through which it has applied
+# Of a shard here: the shared counter of its openings or 0 if it is closed, the position through which it has applied
 # tombstones or -1 if the reader lags, and whether it is still hiding for some tenant.
 Standing = tuple[int, int, bool]
 Standings = dict[int, Standing]
@@ -43,21 +43,26 @@ class Gate:
 
     def __init__(self, follower: StateFollower) -> None:
         env = follower.env
-        self._state, self._board, self._node, self._stores = follower.state, env.board, env.node, env.settings.stores
+        self._state, self._counters, self._node, self._stores = (
+            follower.state,
+            env.counters,
+            env.node,
+            env.settings.stores,
+        )
 
     def check(self, at: ReadIndex, tenant: Tenant, shard: int) -> Verdict:
         return self._verdict(self._standing(at, shard), tenant, shard)
 
     def _standing(self, at: ReadIndex, shard: int) -> Standing:
-        board, state = self._board, self._state
+        counters, state = self._counters, self._state
         # A replica that has left the in-sync set may not know that a subject was added to a record. Leaving is in the
         # same log as erasures, so a state that holds the erasure also shows the leaving.
-        if not (serving := board.serving(shard)) & 1 or self._node not in state.shards[shard].trusted:
+        if not (serving := counters.serving(shard)) & 1 or self._node not in state.shards[shard].trusted:
             return 0, -1, False
-        if shard in state.snapshots.refills:  # it may lack records that had moved to it
+        if shard in state.snapshots.reloads:  # it may lack records that had moved to it
             return 0, -1, False
-        applied = board.applied(shard % self._stores) if state.position >= at.position else -1
-        return serving, applied, board.is_hiding_any(shard)
+        applied = counters.applied(shard % self._stores) if state.position >= at.position else -1
+        return serving, applied, counters.is_hiding_any(shard)
 
     def _verdict(self, standing: Standing, tenant: Tenant, shard: int) -> Verdict:
         serving, applied, is_hiding_any = standing
@@ -65,9 +70,9 @@ class Gate:
             return Verdict.CLOSED
         if applied < tenant.erased_at or applied < tenant.model_at or applied < tenant.next_model_at:
             return Verdict.LAGGING
-        if (changed := tenant.language_at) and (applied < changed or self._board.may_have_old_words(shard, changed)):
+        if (changed := tenant.language_at) and (applied < changed or self._counters.may_have_old_words(shard, changed)):
             return Verdict.LAGGING
-        return Verdict.LAGGING if is_hiding_any and self._board.is_hiding(shard, tenant.sealed_name) else _OPEN
+        return Verdict.LAGGING if is_hiding_any and self._counters.is_hiding(shard, tenant.sealed_name) else _OPEN
 
     def opened(self, at: ReadIndex, tenant: Tenant, shards: Sequence[int], batch: Standings | None = None) -> int:
         """0 unless it is open for all these shards; else a number that changes if one of them ever closes.
@@ -92,7 +97,7 @@ class Gate:
         A reader that has let its process follow the log meanwhile gives the position that it began at.
         """
         for shard in shards:
-            if self._board.flipped(shard) > (since or self._state.position):  # records have left, or come as guests
+            if self._counters.flipped(shard) > (since or self._state.position):  # records have left, or come as guests
                 return False
-            opened -= self._board.serving(shard)
+            opened -= self._counters.serving(shard)
         return not opened

@@ -20,13 +20,13 @@ KNOWN_HEADERS = 4096
 
 class RecentValues:
     def __init__(self, env: Environment) -> None:
-        self._env, self._board, self._table = env, env.board, env.board.recent_values
+        self._env, self._counters, self._table = env, env.counters, env.counters.recent_values
         self._pending: dict[int, float] = {}  # by digest: when it was first seen, in that order
         self._passing: set[bytes] = set()  # whole headers, so that a usual request costs one look-up
 
     def passes(self, header: bytes) -> bool:
         """Whether any of its values is cleared. The next look clears the others."""
-        if not self._board.long_lease_began_s():
+        if not self._counters.long_lease_began_s():
             return False
         if header in self._passing:
             return True
@@ -47,14 +47,14 @@ class RecentValues:
 
     def clear(self, digests: Iterable[int]) -> None:
         """A look that began after these were seen has found no claim."""
-        if self._board.long_lease_began_s():
+        if self._counters.long_lease_began_s():
             for digest in digests:
                 self._table[digest % len(self._table)] = digest
                 self._pending.pop(digest, None)
 
     def clear_by_log_process(self) -> None:
         """It looks every two seconds anyway, so a value that is announced in time costs no read."""
-        began_s = self._board.long_lease_began_s()
+        began_s = self._counters.long_lease_began_s()
         if self._pending and next(iter(self._pending.values())) < began_s:
             self.clear([digest for digest, seen_s in self._pending.items() if seen_s < began_s])
 

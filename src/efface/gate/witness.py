@@ -24,12 +24,12 @@ class Witness(Call[int]):
 
 
 def serve_witness(env: Environment) -> None:
-    """Every serving process answers for its node. They share what they hear through the board."""
-    board, worker = env.board, env.me.slot
+    """Every serving process answers for its node. They share what they hear through the shared counters."""
+    counters, worker = env.counters, env.me.slot
 
     def witness(call: Witness) -> int:
-        board.announce(worker, call.log_id)
-        return board.witnessed()
+        counters.announce(worker, call.log_id)
+        return counters.witnessed()
 
     env.net.handle(Witness, witness)
 
@@ -42,7 +42,7 @@ class Announcer:
 
     async def announce(self, position: int) -> None:
         """Returns once every later round will learn of this position, which the state must have reached."""
-        if position <= max(self.announced, self._env.board.announced()):
+        if position <= max(self.announced, self._env.counters.announced()):
             return
         # While the control nodes change, readers may be asking either set.
         quorums = [nodes for nodes in (self._state.control, self._state.former_control) if nodes]

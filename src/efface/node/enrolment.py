@@ -1,4 +1,4 @@
-"""Carries the roll of members from the log to the etcd manager, the disk and etcd, and stops a node that is off it."""
+"""Carries the allow list from the log to the etcd manager, the disk and etcd, and stops a node that is off it."""
 
 import asyncio
 import logging
@@ -6,11 +6,13 @@ import os
 import signal
 from functools import partial
 
+from msgspec import field
+
 from efface.base.config.secrets_file import SecretsFile
 from efface.base.config.settings import ConfigError, NodeConfig
 from efface.base.disk import Disk, RealDisk
 from efface.base.errors import Unavailable
-from efface.base.net.roll import Roll, read_roll, write_roll
+from efface.base.net.allow_list import AllowList, read_allow_list, write_allow_list
 from efface.base.net.rpc import Address, Call
 from efface.base.net.tcp import TcpNetwork
 from efface.base.tasks import insist
@@ -28,33 +30,33 @@ class Enrol(Call[None]):
     """To the etcd manager, which follows no log."""
 
     own_node_only = True
-    roll: Roll
+    allow_list: AllowList = field(name="roll")
 
 
-async def report_roll(network: TcpNetwork, node: str) -> None:
+async def report_allow_list(network: TcpNetwork, node: str) -> None:
     """In the log process."""
     while True:
-        told = network.roll
+        told = network.allow_list
         await insist(partial(network.call, Address(node, "supervisor"), Enrol(told), 10.0))
-        while network.roll is told:
-            await network.roll_changed.wait(60)
+        while network.allow_list is told:
+            await network.allow_list_changed.wait(60)
 
 
-def keep_roll(network: TcpNetwork, config: NodeConfig) -> None:
+def keep_allow_list(network: TcpNetwork, config: NodeConfig) -> None:
     """In the etcd manager."""
     turn = asyncio.Lock()
 
-    def store(roll: Roll) -> None:
-        if roll != read_roll(config.data):
-            write_roll(config.data, roll)
-        if roll.withdrawn:
+    def store(allow_list: AllowList) -> None:
+        if allow_list != read_allow_list(config.data):
+            write_allow_list(config.data, allow_list)
+        if allow_list.withdrawn:
             bar_withdrawn(config)
 
     async def enrol(call: Enrol) -> None:
-        network.admit(call.roll)
+        network.admit(call.allow_list)
         try:
             async with turn:
-                await asyncio.to_thread(store, network.roll)
+                await asyncio.to_thread(store, network.allow_list)
         except OSError as error:
             raise Unavailable(f"the roll of members cannot be stored: {error.strerror}") from error
 
@@ -64,7 +66,7 @@ def keep_roll(network: TcpNetwork, config: NodeConfig) -> None:
 async def report_dismissal(network: TcpNetwork, node: str) -> None:
     """In the coordinator, which calls every node. It is for one that was down or cut off during its own removal."""
     await _withdrawn(network)
-    await insist(partial(network.call, Address(node, "supervisor"), Enrol(Roll(withdrawn={node: b""})), 10.0))
+    await insist(partial(network.call, Address(node, "supervisor"), Enrol(AllowList(withdrawn={node: b""})), 10.0))
 
 
 async def leave_once_withdrawn(network: TcpNetwork, config: NodeConfig) -> None:
@@ -97,4 +99,4 @@ def wipe(disk: Disk) -> None:
 
 async def _withdrawn(network: TcpNetwork) -> None:
     while not network.is_withdrawn:
-        await network.roll_changed.wait(LOOK_S)
+        await network.allow_list_changed.wait(LOOK_S)

@@ -11,7 +11,7 @@ from efface.base.notices import Notices
 from efface.base.tasks import every, together
 from efface.cluster.etcd.binary import Binary, NoEtcd
 from efface.cluster.etcd.member import EraEnded, EtcdMember
-from efface.cluster.etcd.vigil import Vigil
+from efface.cluster.etcd.monitor import EtcdMonitor
 from efface.node import enrolment
 from efface.node.calls import Usage
 from efface.node.tls_check import WrongTls, require_peers_tls
@@ -32,7 +32,7 @@ async def run(config: NodeConfig, parent: Connection) -> None:
     """Answers each message from `parent` with whether the disk is current, or sends the text of a fatal error."""
     network = await open_network(config, Address(config.me.name, "supervisor"))
     notices = Notices(network)
-    enrolment.keep_roll(network, config)
+    enrolment.keep_allow_list(network, config)
     meter = Meter(os.getppid(), config.data)
     network.handle(Usage, lambda _: asyncio.to_thread(meter.read))
 
@@ -46,7 +46,9 @@ async def run(config: NodeConfig, parent: Connection) -> None:
     async def tend() -> None:
         await member.check_disk()
         asyncio.get_running_loop().add_reader(parent.fileno(), answer)
-        await together(member.run(), Vigil(config, notices, lambda: member.pid).run(), every(LOOK_S, judge_release))
+        await together(
+            member.run(), EtcdMonitor(config, notices, lambda: member.pid).run(), every(LOOK_S, judge_release)
+        )
 
     try:
         member = EtcdMember(config, network)

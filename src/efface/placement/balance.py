@@ -75,7 +75,7 @@ def pass_over_full(
     """
     load, wants = node_loads(state, weights(survey)), []
     for number, shard in enumerate(state.shards):
-        placed = set(shard.holders).difference(shard.cramped, set(refusing).difference(shard.members))
+        placed = set(shard.holders).difference(shard.out_of_space, set(refusing).difference(shard.members))
         takers = (name for name in shard.wanted if name not in placed and name in present)
         if full := next((name for name in takers if not survey.has_room(name, number)), None):
             rest = without(shard.wanted, full)
@@ -215,8 +215,8 @@ def spread_tenants(state: ClusterState, survey: Survey, settings: Settings) -> l
             continue
         own = {name for shard in tenant.shards for name in state.shards[shard].wanted}
         roomy = own | {name for name in state.members if survey.has_room(name, number)}
-        cramped = (other for other, shard in enumerate(state.shards) if not roomy.issuperset(shard.wanted))
-        others = further_shards(state.shards, tenant.shards, weight, {*shards_to_avoid(weight), *cramped})
+        out_of_space = (other for other, shard in enumerate(state.shards) if not roomy.issuperset(shard.wanted))
+        others = further_shards(state.shards, tenant.shards, weight, {*shards_to_avoid(weight), *out_of_space})
         if full:
             needed = load.chunks * len(tenant.shards) / (FILL_AFTER_SPREAD * settings.spread_at_chunks)
             added = others[: math.ceil(needed) - len(tenant.shards)]

@@ -81,8 +81,8 @@ class Checkups:
 
     def _closed_shards(self) -> list[int]:
         """Those for which the log counts on this node, and which cannot answer here."""
-        me, board = self._env.node, self._env.board
-        return [n for n, shard in enumerate(self._state.shards) if me in shard.trusted and not board.serving(n) & 1]
+        me, counters = self._env.node, self._env.counters
+        return [n for n, shard in enumerate(self._state.shards) if me in shard.trusted and not counters.serving(n) & 1]
 
     async def _keep_asking(self, process: Address) -> None:
         while True:

@@ -105,7 +105,7 @@ class Meter:
             for n in sorted({*chunks, *self._shard_rates})
         }
         named = [(name, Load(count, self._slice_rates.get(name, 0))) for name, count in large.items()]
-        disk = room_on(env.disk).spare_bytes, env.board.incoming_bytes()
+        disk = room_on(env.disk).spare_bytes, env.counters.incoming_bytes()
         spare_chunks = max(0.0, env.room_to_grow()) * held if (held := sum(chunks.values())) else math.inf
         report = Report(env.node, position, shards, named, *disk, spare_chunks, self._busy_share > BUSY_SHARE)
         await env.net.call(Address(leader, "coordinator"), report, CALL_S)
@@ -117,7 +117,7 @@ class Meter:
         counts = [count for answer in answers for count in answer or ()]
         elapsed_s, self._counted_s = now_s() - self._counted_s, now_s()
         is_searched = sum(count for _, count in counts) > FEW_SEARCHES_PER_S * env.settings.workers * elapsed_s
-        busy_s = env.board.mean_busy() * elapsed_s if is_searched else 0.0  # an import keeps them busy too
+        busy_s = env.counters.mean_busy() * elapsed_s if is_searched else 0.0  # an import keeps them busy too
         self._busy_share = (self._busy_share * MEMORY_S + busy_s) / (MEMORY_S + elapsed_s)
         self._shard_rates = _blend(self._shard_rates, ((name[0], count) for name, count in counts), elapsed_s)
         self._slice_rates = _blend(self._slice_rates, (each for each in counts if each[0] in large), elapsed_s)

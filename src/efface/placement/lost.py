@@ -12,13 +12,13 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.notices import Knock
 from efface.base.tasks import attempt, attempt_all, every, now_s, together
-from efface.cluster.control import carbons
 from efface.cluster.control import commands as c
+from efface.cluster.control import write_backups
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.holders import Doubt
+from efface.cluster.control.merge_partial import have_all_writes
 from efface.cluster.control.placement import REPLICAS, Pool
-from efface.cluster.control.refills import best_snapshot, is_lost, whole_number
-from efface.cluster.control.regrouping import have_all_writes
+from efface.cluster.control.reloads import best_snapshot, is_lost, whole_number
 from efface.cluster.keys.vault import Vault
 from efface.cluster.recording.write_witness import recall
 from efface.erasure.ledger import Ledger
@@ -28,7 +28,7 @@ from efface.placement.balance import node_loads
 from efface.placement.health import Health
 from efface.proof.documents import rfc3339
 from efface.shard.calls import Probe
-from efface.shard.facts import completeness
+from efface.shard.recovery import completeness
 from efface.shard.replication.recruiting import RESTART_S
 
 log = logging.getLogger(__name__)
@@ -36,8 +36,9 @@ log = logging.getLogger(__name__)
 LOOK_S = 1.0
 PROBE_S = 2.0
 TENANTS_NAMED = 100  # in a refusal
-REGROUP_AFTER_S = 10.0  # nodes that start together may be that far apart, and a regrouping copies the whole shard
-LEAST_LOST_S = REGROUP_AFTER_S + 2 * LOOK_S  # before a lossless give-up, which costs more
+# Nodes that start together may be that far apart, and a merge of partial replicas copies the whole shard.
+MERGE_PARTIAL_AFTER_S = 10.0
+LEAST_LOST_S = MERGE_PARTIAL_AFTER_S + 2 * LOOK_S  # before a lossless give-up, which costs more
 FIND_GAP_S = 900.0
 
 
@@ -76,12 +77,12 @@ class LostShards:
         state, health = self._state, self._health
         self._lost_s = {n: self._lost_s.get(n, 0) + LOOK_S for n in range(len(state.shards)) if self.has(n)}
         if health.leads and self._follower.booted:
-            gone = {name for name in self._down() if health.away_s[name] >= REGROUP_AFTER_S}
+            gone = {name for name in self._down() if health.away_s[name] >= MERGE_PARTIAL_AFTER_S}
             await attempt_all(map(self._recall_witnesses, sorted({*self._lost_s, *state.losses.unproven})))
-            await attempt_all(self._regroup(n) for n in state.losses.write_sets if is_lost(state, n, gone))
+            await attempt_all(self._merge_partial(n) for n in state.losses.write_sets if is_lost(state, n, gone))
             await attempt_all(
-                self._refill_without(n, refill.snapshot, gone)
-                for n, refill in state.snapshots.refills.items()
+                self._reload_without(n, reload.snapshot, gone)
+                for n, reload in state.snapshots.reloads.items()
                 if is_lost(state, n, gone) and n not in state.losses.unproven
             )
             await attempt_all(self._follow_proof(n, gone) for n in state.losses.unproven)
@@ -89,7 +90,7 @@ class LostShards:
                 await attempt_all(
                     self._merge_without(n, gone) for n in state.losses.reloading if is_lost(state, n, gone)
                 )
-            await self._end_refills_from_nothing()
+            await self._end_reloads_from_nothing()
 
     async def _recall_witnesses(self, number: int) -> None:
         """At once, since they forget all if they restart. A primary that is up keeps its own."""
@@ -107,8 +108,8 @@ class LostShards:
         may_begin = self._health.leads and self._follower.booted and not state.snapshots.restoring
         due = [
             number
-            for number, lost_s in (self._lost_s.items() if may_begin and carbons.are_wanted(state) else ())
-            if lost_s >= wait_s and number not in state.snapshots.refills and number not in state.losses.unproven
+            for number, lost_s in (self._lost_s.items() if may_begin and write_backups.are_wanted(state) else ())
+            if lost_s >= wait_s and number not in state.snapshots.reloads and number not in state.losses.unproven
         ]
         self._gaps = {number: gap for number, gap in self._gaps.items() if number in due}
         if self._gaps:
@@ -141,8 +142,8 @@ class LostShards:
         state = self._state
         if not (unproven := state.losses.unproven.get(number)):
             return
-        in_sync, refill = state.shards[number].in_sync, state.snapshots.refills.get(number)
-        lacks_snapshot = refill and refill.snapshot and not state.snapshots.is_ready(refill.snapshot)
+        in_sync, reload = state.shards[number].in_sync, state.snapshots.reloads.get(number)
+        lacks_snapshot = reload and reload.snapshot and not state.snapshots.is_ready(reload.snapshot)
         back = [name for name in self._copies(number) if name in unproven.whole]
         has_better = back or unproven.snapshot < self._whole_snapshot(number)[1]
         if is_lost(state, number, gone) or lacks_snapshot or (has_better and set(unproven.whole).isdisjoint(in_sync)):
@@ -158,8 +159,8 @@ class LostShards:
             snapshot = "" if unproven and set(unproven.whole) & set(copies) else self._whole_snapshot(number)[0]
             await self._follower.propose(c.GiveUp(number, epoch, homes, snapshot, "cluster", copies, is_lossless=True))
 
-    async def _refill_without(self, number: int, snapshot: str, gone: Collection[str]) -> None:
-        """A refill waits for each of its nodes. So it begins again without those gone, and merges them late."""
+    async def _reload_without(self, number: int, snapshot: str, gone: Collection[str]) -> None:
+        """A reload waits for each of its nodes. So it begins again without those gone, and merges them late."""
         state, shard = self._state, self._state.shards[number]
         left, keyless = tuple(name for name in shard.members if name in gone), await self._keyless(number)
         if left and len(homes := self._homes(keyless)) >= state.min_disks:
@@ -181,19 +182,19 @@ class LostShards:
             primary = min(nodes, key=lambda name: name == shard.primary)  # another, since a merge lasts for its term
             await self._follower.propose(c.Configure(number, shard.epoch, primary, nodes, (), nodes))
 
-    async def _end_refills_from_nothing(self) -> None:
+    async def _end_reloads_from_nothing(self) -> None:
         """Their snapshot has been abandoned since, and with no archive nobody would load it."""
         snapshots = self._state.snapshots
-        for number, refill in list(snapshots.refills.items()):
-            if not (refill.unemptied or snapshots.is_ready(refill.snapshot) or number in self._state.losses.unproven):
-                await self._follower.propose(c.Refilled(number, refill.position))
+        for number, reload in list(snapshots.reloads.items()):
+            if not (reload.unemptied or snapshots.is_ready(reload.snapshot) or number in self._state.losses.unproven):
+                await self._follower.propose(c.Reloaded(number, reload.position))
 
     async def _probe(self, number: int, node: str) -> str:
         """A replica that answers has been loaded, and has told the log of any damage."""
         await self._env.net.call(self._env.store_of(node, number), Probe(number, self._state.position), PROBE_S)
         return node
 
-    async def _regroup(self, number: int) -> None:
+    async def _merge_partial(self, number: int) -> None:
         state, epoch = self._state, self._state.shards[number].epoch
         copies, damaged = self._copies(number), state.shards[number].doubted(Doubt.INCOMPLETE)
         if not have_all_writes(state, number, set(copies).difference(damaged)):
@@ -202,7 +203,7 @@ class LostShards:
         nodes = tuple(filter(None, await attempt_all(self._probe(number, name) for name in [*copies, *others])))
         if len(nodes) >= state.min_disks and have_all_writes(state, number, set(nodes).difference(damaged)):
             log.warning("the replicas in sync of shard %d are away, and it is made whole from the others", number)
-            await attempt(self._follower.propose(c.Regroup(number, epoch, nodes)))
+            await attempt(self._follower.propose(c.MergePartial(number, epoch, nodes)))
 
     def _copies(self, number: int) -> tuple[str, ...]:
         """The holders that are up, the earliest first."""
@@ -234,8 +235,8 @@ class LostShards:
             await self._announcer.announce(position)
             await self._follower.published(position)
             return self._describe(number, command.snapshot)
-        if refill := state.snapshots.refills.get(number):  # a repeat
-            return self._describe(number, refill.snapshot)
+        if reload := state.snapshots.reloads.get(number):  # a repeat
+            return self._describe(number, reload.snapshot)
         up = [name for name in state.shards[number].in_sync if name not in self._down()]
         problem = f"shard {number} is not lost: it has a replica up, on {', '.join(up)}"
         if earlier:
@@ -247,7 +248,7 @@ class LostShards:
         return self.has(number) or number in self._state.losses.unproven
 
     async def _require_up(self, nodes: list[str]) -> None:
-        """The refill waits for each, and one that has just died does not count as away yet."""
+        """The reload waits for each, and one that has just died does not count as away yet."""
         answers = await attempt_all(self._env.net.call(Address(name, "log"), Knock(), PROBE_S) for name in nodes)
         if silent := [name for name, answer in zip(nodes, answers, strict=True) if not answer]:
             raise Unavailable(f"this node cannot tell now whether these nodes are up: {', '.join(silent)}")
@@ -291,7 +292,7 @@ class LostShards:
             moved_tenants=sorted(name for key, name in names.items() if snapshot and key in snapshot.ranges),
             nodes=[name for name in state.shards[number].holders if name in self._down()],
             open_erasures=sum(len(batch.kinds) for key in held for batch in self._ledger.tally.open.get(key, ())),
-            has_copies=number in state.snapshots.given_up and state.snapshots.given_up[number].has_carbons,
+            has_copies=number in state.snapshots.given_up and state.snapshots.given_up[number].has_write_backups,
         )
 
 

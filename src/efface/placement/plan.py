@@ -4,12 +4,12 @@ from collections.abc import Collection, Sequence
 
 from efface.base.config.voters import voter_count
 from efface.cluster.control import commands as c
-from efface.cluster.control.carbons import kept_waiting
 from efface.cluster.control.cells import cell_of
 from efface.cluster.control.model import Node, Shard
 from efface.cluster.control.placement import REPLICAS, Pool, ranked
-from efface.cluster.control.refills import is_lost
+from efface.cluster.control.reloads import is_lost
 from efface.cluster.control.state import ClusterState
+from efface.cluster.control.write_backups import kept_waiting
 from efface.placement.balance import TOLERANCE, node_loads
 
 LOST = "lost: no replica in sync is up. Bring one back, or see `efface cluster give-up`"
@@ -140,7 +140,7 @@ def problems(state: ClusterState, away: Collection[str], sick: Collection[str] =
         whole = sum(name not in away for name in shard.trusted) >= REPLICAS
         if is_lost(state, number, silent):
             found.setdefault(LOST, []).append(number)
-        elif number in state.snapshots.refills:
+        elif number in state.snapshots.reloads:
             found.setdefault("being refilled after it was given up", []).append(number)
             continue
         elif sum(name not in silent for name in shard.members) < state.min_disks:

@@ -15,7 +15,7 @@ class Asked(Struct, frozen=True, array_like=True):
     owned: tuple[int, ...]  # the first slot and the end of each range of keys that the shard had then
 
 
-class Debt(Struct, frozen=True, array_like=True):
+class PurgeTask(Struct, frozen=True, array_like=True):
     """The erasures through a position of the log that one shard's holder has yet to sign for. The ledger makes it."""
 
     shard: int
@@ -35,7 +35,7 @@ class Debt(Struct, frozen=True, array_like=True):
 
 
 class Clean(Struct, frozen=True, array_like=True):
-    """A verifier looked for all of a debt, and found none of it. Only `verdict` makes one."""
+    """A verifier looked for all that a purge task covers, and found none of it. Only `verdict` makes one."""
 
     shard: int
     position: int
@@ -45,7 +45,7 @@ class Leftovers(Struct, frozen=True):
     found: dict[str, int]  # by kind
 
 
-def verdict(debt: Debt, found: Mapping[str, int]) -> Clean | Leftovers:
+def verdict(purge_task: PurgeTask, found: Mapping[str, int]) -> Clean | Leftovers:
     """For a verifier, with its count of each kind of thing that should not be there."""
     some = {kind: count for kind, count in found.items() if count}
-    return Leftovers(some) if some else Clean(debt.shard, debt.position)
+    return Leftovers(some) if some else Clean(purge_task.shard, purge_task.position)

@@ -4,7 +4,8 @@ An entry names the position of its tenant's latest tombstone when it was made, a
 latest. So it passes the gate on every hit, for everything that it holds. A tombstone also drops the tenant's entries.
 
 A write that adds a subject can reach a replica after that subject's tombstone, and only the replica learns what died
-of it. So an entry is made only from this node's replicas, and is void once the board says that they have changed.
+of it. So an entry is made only from this node's replicas, and is void once the shared counters say that they have
+changed.
 """
 
 from collections.abc import Callable, Iterable
@@ -29,7 +30,7 @@ key_of = msgspec.msgpack.Encoder().encode  # of a query
 
 class Entry(msgspec.Struct, gc=False):
     erased_at: int
-    opened: int  # what the board said of the tenant's shards
+    opened: int  # what the shared counters said of the tenant's shards
     writes: int  # a number that changes with any write to the tenant
     made_s: float
     hits: bytes

@@ -7,9 +7,9 @@ Only searches that were parked since it began may be left: they passed the gate 
 
 from efface.cluster.control.follower import StateFollower
 from efface.engine.search import LocalIndex
-from efface.erasure.calls import DischargeCache
-from efface.erasure.driver import discharge
-from efface.proof.custody import Clean, Debt, Leftovers, verdict
+from efface.erasure.calls import PurgeAndVerifyCache
+from efface.erasure.driver import purge_and_verify
+from efface.proof.custody import Clean, Leftovers, PurgeTask, verdict
 from efface.server.cache import ResultCache
 from efface.server.long_searches import LongSearches
 
@@ -17,28 +17,32 @@ from efface.server.long_searches import LongSearches
 class CacheCustodian:
     def __init__(self, follower: StateFollower, cache: ResultCache, index: LocalIndex, long: LongSearches) -> None:
         self._follower, self._cache, self._index, self._long = follower, cache, index, long
-        follower.env.net.handle(DischargeCache, self._discharge)
+        follower.env.net.handle(PurgeAndVerifyCache, self._purge_and_verify)
 
-    async def _discharge(self, call: DischargeCache) -> Clean:
+    async def _purge_and_verify(self, call: PurgeAndVerifyCache) -> Clean:
         await self._follower.reach(call.position)
-        return await discharge(self._follower.env, self, call.debt)
+        return await purge_and_verify(self._follower.env, self, call.purge_task)
 
-    def _owes(self, debt: Debt, tenant: bytes) -> bool:
-        return debt.shard in self._follower.state.tenants[tenant].shards if debt.whole else tenant in debt.erasures
+    def _owes(self, purge_task: PurgeTask, tenant: bytes) -> bool:
+        return (
+            purge_task.shard in self._follower.state.tenants[tenant].shards
+            if purge_task.whole
+            else tenant in purge_task.erasures
+        )
 
-    async def verify_from(self, debt: Debt) -> int:
+    async def verify_from(self, purge_task: PurgeTask) -> int:
         return self._index.parking.count
 
-    async def purge(self, debt: Debt) -> None:
+    async def purge(self, purge_task: PurgeTask) -> None:
         """The tombstone dropped these tenants' entries, but a write that came after it may have taken more."""
-        await self._index.parking.outlast(lambda tenant: self._owes(debt, tenant))
-        await self._long.outlast(lambda tenant: self._owes(debt, tenant))
+        await self._index.parking.outlast(lambda tenant: self._owes(purge_task, tenant))
+        await self._long.outlast(lambda tenant: self._owes(purge_task, tenant))
         for tenant in self._cache.tenants():
-            if self._owes(debt, tenant):
+            if self._owes(purge_task, tenant):
                 self._cache.drop(tenant)
         self._index.wipe()
 
-    async def verify(self, debt: Debt, baseline: int) -> Clean | Leftovers:
-        entries = sum(self._owes(debt, tenant) for tenant in self._cache.tenants())
-        parked = self._index.parking.holding(lambda tenant: self._owes(debt, tenant), baseline)
-        return verdict(debt, {"cache": entries, "buffer": self._index.unwiped_buffers() + parked})
+    async def verify(self, purge_task: PurgeTask, baseline: int) -> Clean | Leftovers:
+        entries = sum(self._owes(purge_task, tenant) for tenant in self._cache.tenants())
+        parked = self._index.parking.holding(lambda tenant: self._owes(purge_task, tenant), baseline)
+        return verdict(purge_task, {"cache": entries, "buffer": self._index.unwiped_buffers() + parked})

@@ -42,7 +42,7 @@ class Gatherer:
     def take(self, calls: list[Gather]) -> list[asyncio.Future[Share]]:
         replies, ready = list[asyncio.Future[Share]](), []
         for call in calls:
-            needed = max(call.position, *map(self._env.board.flipped, call.shards))
+            needed = max(call.position, *map(self._env.counters.flipped, call.shards))
             if self._state.position < needed or self._local.lags(
                 carried(call.position), self._state.tenants[call.tenant], call.shards
             ):

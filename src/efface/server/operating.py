@@ -22,8 +22,8 @@ from efface.cluster.keys.keeper import KEEPER_S, MissingShares
 from efface.cluster.recovery import OUTSET_S, Recover
 from efface.erasure.calls import GetHeads
 from efface.erasure.outside import HOLDS_UP
+from efface.placement.controller import GetCluster
 from efface.placement.lost import GiveUpShard
-from efface.placement.overseer import GetCluster
 from efface.server.front import not_found, number_in
 from efface.server.upgrading import Upgrading
 

@@ -2,7 +2,7 @@
 
 from typing import Annotated, Generic, Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from efface.api.schemas import WriteReason, WriteStatus
 from efface.base.items import Chunk, Item
@@ -11,7 +11,7 @@ from efface.base.room import Room
 from efface.base.versions import since
 from efface.cluster.control.model import Move
 from efface.engine.parsing import Frames, IndexFrame
-from efface.engine.view import Parcel
+from efface.engine.view import RawBatch
 
 
 class ToShard(Call[Reply], Generic[Reply]):
@@ -34,7 +34,8 @@ class Change(Struct, array_like=True, gc=False):
     new: list[bytes] = []  # the records that the primary did not have
     ticket: int = 0  # the items are shown only once this is confirmed
     is_lazy: bool = False  # the drops need not be durable, so the commit waits for no purge
-    parcel: Parcel | None = None  # of a copy, in place of the rest. It is durable only after the next `Fingerprints`
+    # Of a copy, in place of the rest. It is durable only after the next `Fingerprints`.
+    raw_batch: RawBatch | None = field(name="parcel", default=None)
     chunks_in_all: int = 0  # that the copy will bring
     frames: Frames = {}  # of the items, so that the member need not parse them
     is_ahead_of_copy: bool = False  # the member may lack what the items replace, so it holds back only the new ones

@@ -13,14 +13,14 @@ WAIT_S = 2.0
 
 
 class Hiding:
-    """The board lists a slice from before it shows the tombstone as applied, until nothing of that is left to hide."""
+    """The shared counters list a slice from before they show the tombstone as applied, until all of it is hidden."""
 
     def __init__(self, env: Environment, shards: range) -> None:
-        self._board, self._pace = env.board, env.pace
+        self._counters, self._pace = env.counters, env.pace
         self._slices: dict[Slice, None] = {}
         self._changed = Signal()
         for shard in shards:
-            self._board.set_serving(shard, False)  # an earlier process may have ended half way
+            self._counters.set_serving(shard, False)  # an earlier process may have ended half way
             self._publish(shard)
 
     def follow(self, slice_: Slice) -> None:
@@ -57,5 +57,5 @@ class Hiding:
 
     def _publish(self, shard: int) -> None:
         names = [one.context.state.tenants[one.tenant].sealed_name for one in self._slices if one.shard == shard]
-        self._board.set_hiding(shard, names)
+        self._counters.set_hiding(shard, names)
         self._changed.notify()

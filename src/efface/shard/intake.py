@@ -35,9 +35,10 @@ class _Copy:
 
 
 class Intake:
-    """The room for each copy is set aside on the board, since all store processes share the disk.
+    """The room for each copy is set aside in the shared counters, since all store processes share the disk.
 
-    It stays so until the copy has ended or is needed no more. A start clears the board, so the log has the size too.
+    It stays so until the copy has ended or is needed no more. A start clears the shared counters, so the log has the
+    size too.
     """
 
     def __init__(self, follower: StateFollower, replicas: Mapping[int, Replica]) -> None:
@@ -58,7 +59,7 @@ class Intake:
         (replica := self._replicas[call.shard]).require_open()
         me, room, shard = self._env.node, self.room(), replica.shard
         self._copies[call.shard].is_needed = not call.nbytes  # the log may still trust a replica that is lost
-        has_place = me in shard.holders and not (me in shard.cramped and call.nbytes)
+        has_place = me in shard.holders and not (me in shard.out_of_space and call.nbytes)
         has_place = has_place and not self._awaits_relief(call, room)
         is_stopped = self._is_stopped(call.shard, room) and call.nbytes != NEW_WRITES_BYTES
         if room.is_exhausted or is_stopped or not (has_place or self._offer(call.shard, call.nbytes, room)):
@@ -72,7 +73,7 @@ class Intake:
         if self._env.node not in self._replicas[call.shard].shard.joining:
             return
         copied = (change for change in call.changes if not change.ticket)
-        nbytes = sum(each.parcel.nbytes if each.parcel else sum(map(size_of, each.items)) for each in copied)
+        nbytes = sum(each.raw_batch.nbytes if each.raw_batch else sum(map(size_of, each.items)) for each in copied)
         if not nbytes:
             return
         copy, room = self._copies[call.shard], self.room()
@@ -104,7 +105,7 @@ class Intake:
         if not (is_behind and self._can_wait(shard)) or self._offer_to_catch_up(call, room):
             self._unfitting_since_s.pop(call.shard, None)
             return False
-        self._env.board.set_incoming_bytes(call.shard, 1)  # it takes no room from those that fit
+        self._env.counters.set_incoming_bytes(call.shard, 1)  # it takes no room from those that fit
         since_s = self._unfitting_since_s.setdefault(call.shard, min(now_s(), self._copies[call.shard].first_refused_s))
         is_needed = len(shard.trusted) < state.min_disks and now_s() >= since_s + RELIEF_S
         self._copies[call.shard].is_needed = is_needed
@@ -120,8 +121,8 @@ class Intake:
         if not room.fits(0) and lacking <= FEW_BYTES and not self._copies[call.shard].refused_bytes:
             return True
         self._offers[call.shard] = call.nbytes, now_s() + OFFER_S
-        self._env.board.set_incoming_bytes(call.shard, lacking)
-        return room.spare_bytes > self._env.board.incoming_bytes()
+        self._env.counters.set_incoming_bytes(call.shard, lacking)
+        return room.spare_bytes > self._env.counters.incoming_bytes()
 
     def is_outgrown(self, call: calls.IsOutgrown) -> bool:
         """One that only waits for other copies may yet fit."""
@@ -136,26 +137,30 @@ class Intake:
     def _is_copying(self, shard: Shard) -> bool:
         """Or was, and will be taken back with no look at its room."""
         me = self._env.node
-        is_due = me in shard.holders and me not in (*shard.trusted, *shard.cramped)
+        is_due = me in shard.holders and me not in (*shard.trusted, *shard.out_of_space)
         return is_due and bool(shard.trusted) and self._is_needed_in(shard)
 
     def _unlisted_bytes(self) -> int:
-        """Of the copies that began before this start, and that their own process has yet to put on the board."""
-        shards, board = enumerate(self._follower.state.shards), self._env.board
+        """Of the copies that began before this start, and that their own process has yet to put in
+        the shared counters.
+        """
+        shards, counters = enumerate(self._follower.state.shards), self._env.counters
         return sum(
-            shard.nbytes for number, shard in shards if self._is_copying(shard) and not board.is_incoming(number)
+            shard.nbytes for number, shard in shards if self._is_copying(shard) and not counters.is_incoming(number)
         )
 
     def _offer(self, shard: int, nbytes: int, room: Room) -> bool:
         if not nbytes:
             return room.spare_bytes > 0
-        board = self._env.board
+        counters = self._env.counters
         lacking = max(1, nbytes - self._replicas[shard].nbytes)
-        board.set_incoming_bytes(shard, lacking)  # first, so that of two processes at least one sees the other
-        if room.spare_bytes > board.incoming_bytes() + self._unlisted_bytes() + log_files.lacking_bytes(self._env.disk):
+        counters.set_incoming_bytes(shard, lacking)  # first, so that of two processes at least one sees the other
+        if room.spare_bytes > counters.incoming_bytes() + self._unlisted_bytes() + log_files.lacking_bytes(
+            self._env.disk
+        ):
             self._offers[shard] = nbytes, now_s() + OFFER_S
             return True
-        board.set_incoming_bytes(shard, self._offers[shard][0] if shard in self._offers else 0)
+        counters.set_incoming_bytes(shard, self._offers[shard][0] if shard in self._offers else 0)
         return False
 
     async def _look(self) -> None:
@@ -171,9 +176,9 @@ class Intake:
             replica = self._replicas[number]
             if self._is_copying(replica.shard):  # 0 says that its size is unknown, as it is while it loads
                 lacking = 1 if number in self._unfitting_since_s else max(1, nbytes - replica.nbytes)
-                self._env.board.set_incoming_bytes(number, lacking if replica.open else 0)
+                self._env.counters.set_incoming_bytes(number, lacking if replica.open else 0)
             elif now_s() >= ends_s:
                 del self._offers[number]
-                self._env.board.set_incoming_bytes(number, 0)
+                self._env.counters.set_incoming_bytes(number, 0)
         if now_s() >= self._refused_until_s:
             self._env.notices.clear(NO_ROOM)

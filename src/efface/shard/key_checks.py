@@ -101,7 +101,7 @@ async def find_erased(primary: Primary, call: FindErased) -> Fates:
     if erased or lives:
         await primary.committed()
     if erased:
-        await primary.follower.bundled(tenant.erased_at)
+        await primary.control.bundled(tenant.erased_at)
     return Fates(set(erased), lives)
 
 

@@ -22,7 +22,7 @@ class Files(Enum):
 class Phase(Enum):
     LOADING = auto()
     FAILED = auto()
-    CATCHING_UP = auto()  # the log does not trust it, or its records may lack subjects (regaining.py)
+    CATCHING_UP = auto()  # the log does not trust it, or its records may lack subjects (restore_subjects.py)
     TRAILING = auto()  # it is a learner, and gets the changes after they are acknowledged
     COMPARING = auto()  # the log trusts it, but only its peers can tell whether its disk is an old copy
     SETTLING = auto()  # it has every acknowledged write, and perhaps others that a trusted replica lacks

@@ -23,7 +23,7 @@ LOADING_S = 0.5
 
 class Renewing:
     def __init__(self, follower: StateFollower, replicas: Mapping[int, Replica]) -> None:
-        self._state, self._board, self._replicas = follower.state, follower.env.board, replicas
+        self._state, self._counters, self._replicas = follower.state, follower.env.counters, replicas
         self._slices: dict[Slice, None] = {}
         self._stirred, self._rewording = Signal(), dict.fromkeys(replicas, 0)
         follower.on_command.append(self._on_command)
@@ -60,12 +60,12 @@ class Renewing:
         )
         before, self._rewording = self._rewording, {shard: at for at, shard in sorted(changes, reverse=True)}
         for shard in before | self._rewording:
-            self._board.set_rewording(shard, self._rewording.get(shard, 0))
+            self._counters.set_rewording(shard, self._rewording.get(shard, 0))
 
     def _tell_readers(self, position: int, shards: Iterable[int]) -> None:
         """A serving process that has not come this far must not score the new vectors against its query."""
         for shard in shards:
-            self._board.set_flipped(shard, max(position, self._board.flipped(shard)))
+            self._counters.set_flipped(shard, max(position, self._counters.flipped(shard)))
 
     async def run(self) -> NoReturn:
         """Slices take turns."""

@@ -16,9 +16,9 @@ from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
-from efface.bundle.carbons import secret_from
 from efface.bundle.copies import Damaged
 from efface.bundle.stores.objects import ArchiveError, Full, TakenOver, own_names, takes_any_writer
+from efface.bundle.write_backups import secret_from
 from efface.cluster.control import commands as c
 from efface.snapshots import heartbeats
 from efface.snapshots.bundle import (
@@ -110,7 +110,7 @@ class Archive:
             with contextlib.suppress(ArchiveError):
                 catalog = head.catalog(key)
                 if key != secret:
-                    catalog.carbon_secrets.insert(0, secret_from(key))
+                    catalog.write_backup_secrets.insert(0, secret_from(key))
                 return cls(site, secret, catalog, tag)
         raise ArchiveError(f"{site.bundle.place} is damaged, or a restored cluster has taken it over")
 

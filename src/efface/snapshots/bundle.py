@@ -17,7 +17,7 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from msgspec import Struct
+from msgspec import Struct, field
 
 from efface.base.config.layout import Credentials
 from efface.base.config.recovery_key import SNAPSHOTS_KEY
@@ -123,7 +123,8 @@ class Catalog(Struct):
     ready: list[int] = []
     manifests: dict[int, ManifestRef] = {}  # by shard
     commits: int = 0
-    carbon_secrets: list[bytes] = []  # of the clusters that this one was restored from, the latest first
+    # Of the clusters that this one was restored from, the latest first.
+    write_backup_secrets: list[bytes] = field(name="carbon_secrets", default_factory=list)
 
     @property
     def version(self) -> tuple[int, int]:

@@ -15,18 +15,18 @@ from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, caller
 from efface.base.tasks import attempt, every, now_s, together
-from efface.bundle.carbons import secret_from
 from efface.bundle.envelopes import public_key_of
 from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver, Unfit, fetch
 from efface.bundle.succession import require_unclaimed
+from efface.bundle.write_backups import secret_from
 from efface.cluster.control import calls as control_calls
-from efface.cluster.control import carbons
 from efface.cluster.control import commands as c
+from efface.cluster.control import write_backups
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.keys.vault import Vault
 from efface.erasure.ledger import Ledger
 from efface.proof.receipt import Signer
-from efface.shard.facts.access import GetCarbonKey, GetCarbonSecrets
+from efface.shard.recovery.access import GetWriteBackupKey, GetWriteBackupSecrets
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD
 from efface.snapshots.election import Election, NotShared
@@ -34,7 +34,7 @@ from efface.snapshots.heartbeats import HEARTBEAT_S
 from efface.snapshots.leadership import Leadership
 from efface.snapshots.lost_markers import mend_marker
 from efface.snapshots.move.abandoned_places import Disowning
-from efface.snapshots.move.late_sheets import LateSheets
+from efface.snapshots.move.late_recovery_segments import LateRecoverySegments
 from efface.snapshots.move.moving import ArchiveMover
 from efface.snapshots.restore import seed
 from efface.snapshots.restore.older_bundle import adopt_earlier_copy, drop_earlier_head
@@ -77,7 +77,10 @@ class SnapshotLeader:
             Outlook(follower, self._election),
             ArchiveMover(follower, self._sites, self._election, self._is_key_lost),
         )
-        self._disowning, self._late_sheets = Disowning(follower, self._sites), LateSheets(follower, self._sites)
+        self._disowning, self._late_recovery_segments = (
+            Disowning(follower, self._sites),
+            LateRecoverySegments(follower, self._sites),
+        )
         self._shedding = Shedding(follower, self._sites, self._secret)
         SnapshotWorker(follower, ledger, self._sites, self._election)
         Unlocking(follower, self._sites, vault)
@@ -88,8 +91,8 @@ class SnapshotLeader:
         self._failing_s = 0.0
         self._first_failed: tuple[object, float] = None, 0.0  # at which work, and when; it outlasts a turn as leader
         self._reported_s = self._searched_s = float("-inf")
-        self._env.net.handle(GetCarbonKey, self._carbon_key)
-        self._env.net.handle(GetCarbonSecrets, self._carbon_secrets)
+        self._env.net.handle(GetWriteBackupKey, self._write_backup_key)
+        self._env.net.handle(GetWriteBackupSecrets, self._write_backup_secrets)
 
     async def run(self) -> None:
         await together(
@@ -100,7 +103,7 @@ class SnapshotLeader:
             every(RETRY_S, self._stand_by, self._follower.changed),
             keep_up(self._env, snapshots=self._lead),  # with no progress, it gives the role up
             keep_up(self._env, disowning=lambda: every(SEARCH_S, self._disown)),
-            keep_up(self._env, late_sheets=lambda: every(SEARCH_S, self._delete_late_sheets)),
+            keep_up(self._env, late_sheets=lambda: every(SEARCH_S, self._delete_late_recovery_segments)),
             keep_up(self._env, shedding=lambda: every(RETRY_S, self._shedding.look)),
         )
 
@@ -117,9 +120,9 @@ class SnapshotLeader:
         since_s = self._since_scheduled.seconds(snapshots.last_scheduled_ms or self._founded_ms, env.wall_ms())
         due = schedule.due(snapshots, env.settings, since_s, env.wall_ms(), self._founded_ms)
         is_stale = schedule.keeps_markers(snapshots, env.settings, env.wall_ms())
-        if not due and (is_stale or carbons.need_snapshot(self._state)):
+        if not due and (is_stale or write_backups.need_snapshot(self._state)):
             due = schedule.interim(snapshots, env.wall_ms())
-        looks_out = snapshots.abandoned or snapshots.bundle_abandonments or self._late_sheets.watched
+        looks_out = snapshots.abandoned or snapshots.bundle_abandonments or self._late_recovery_segments.watched
         if env.node not in self._state.usable_voters or not (due or self._has_duties or looks_out):
             election.leads = False
             return
@@ -137,9 +140,9 @@ class SnapshotLeader:
         if self._election.leads:
             await self._disowning.look()
 
-    async def _delete_late_sheets(self) -> None:
+    async def _delete_late_recovery_segments(self) -> None:
         if self._election.leads:
-            await self._late_sheets.look()
+            await self._late_recovery_segments.look()
 
     # Its own health
 
@@ -358,16 +361,16 @@ class SnapshotLeader:
             return True
         return False
 
-    async def _secret_for(self, call: GetCarbonKey | GetCarbonSecrets) -> bytes:
+    async def _secret_for(self, call: GetWriteBackupKey | GetWriteBackupSecrets) -> bytes:
         await self._follower.reach(call.position)
         if call.name != self._snapshots.secret:
             raise Unavailable("the snapshots have a new key")
         return await self._secret()
 
-    async def _carbon_key(self, call: GetCarbonKey) -> bytes:
+    async def _write_backup_key(self, call: GetWriteBackupKey) -> bytes:
         return public_key_of(secret_from(await self._secret_for(call)))
 
-    async def _carbon_secrets(self, call: GetCarbonSecrets) -> list[bytes]:
+    async def _write_backup_secrets(self, call: GetWriteBackupSecrets) -> list[bytes]:
         """They open no snapshot."""
         if node := caller.get():
             state = self._state
@@ -378,7 +381,7 @@ class SnapshotLeader:
         secret, former = await self._secret_for(call), []
         if call.with_former:
             site = self._sites.at()
-            former = site.own_head((await fetch(site.bundle, HEAD)).data).catalog(secret).carbon_secrets
+            former = site.own_head((await fetch(site.bundle, HEAD)).data).catalog(secret).write_backup_secrets
         return [secret_from(secret), *former]
 
     async def _secret(self) -> bytes:
@@ -388,18 +391,18 @@ class SnapshotLeader:
                 secret = await self._vault.key(name)
             except Unavailable:
                 if await self._vault.is_beyond_recall(name):
-                    await self._log_carbon_key(name, b"")
+                    await self._log_write_backup_key(name, b"")
                     raise ArchiveError(LOST_KEY) from None
                 raise
-            await self._log_carbon_key(name, public_key_of(secret_from(secret)))
+            await self._log_write_backup_key(name, public_key_of(secret_from(secret)))
             return secret
         return hashlib.blake2b(name.encode(), key=config.cluster_secret, digest_size=32).digest()
 
-    async def _log_carbon_key(self, name: str, public: bytes) -> None:
-        """Also in a cluster that makes no carbons yet, since it may grow."""
-        known = self._snapshots.carbon_key
+    async def _log_write_backup_key(self, name: str, public: bytes) -> None:
+        """Also in a cluster that makes no write backups yet, since it may grow."""
+        known = self._snapshots.write_backup_key
         if not known and known != public:
-            await self._follower.propose(c.CarbonKey(name, public))
+            await self._follower.propose(c.WriteBackupKey(name, public))
 
 
 class _Ended(Exception):

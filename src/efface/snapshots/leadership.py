@@ -18,9 +18,9 @@ from efface.bundle.stores.objects import ArchiveError, Full, TakenOver
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.snapshots import LOSSES_KEPT, Refill
+from efface.cluster.control.snapshots import LOSSES_KEPT, Reload
 from efface.erasure.ledger import Ledger
-from efface.proof.custody import Debt
+from efface.proof.custody import PurgeTask
 from efface.proof.receipt import Signer
 from efface.snapshots import calls
 from efface.snapshots.archive import Archive, Change
@@ -88,7 +88,7 @@ class Leadership:
         return not is_busy and any(now_s() > since_s + STUCK_S for since_s in self._failing_s.values())
 
     async def run(self) -> None:
-        await together(self._tend_shards(), self._keep_head(), self._sweep(), self._load(), self._refill())
+        await together(self._tend_shards(), self._keep_head(), self._sweep(), self._load(), self._reload())
 
     async def _pause(self, position: int, is_busy: object) -> None:
         await asyncio.sleep(TICK_S)
@@ -104,12 +104,14 @@ class Leadership:
                 self._tending = {shard: task for shard, task in self._tending.items() if not task.done()}
                 idle = [shard for shard in range(len(self._state.shards)) if shard not in self._tending]
                 # A step of a snapshot is long, so none begins before its shard's erasures have been looked for.
-                debts = self._custodian.debts(idle, is_urgent=bool(taking and any(map(taking.has_step, idle))))
+                purge_tasks = self._custodian.purge_tasks(
+                    idle, is_urgent=bool(taking and any(map(taking.has_step, idle)))
+                )
                 for shard in idle:
                     has_step = taking.has_step(shard) if taking else self._is_scrub_due(shard)
-                    is_owed = shard in debts or self._custodian.has_relapsed(shard)
+                    is_owed = shard in purge_tasks or self._custodian.has_relapsed(shard)
                     if is_owed or self._thinned.get(shard) != wanted or has_step:
-                        self._tending[shard] = group.start(self._tend(shard, debts.get(shard)))
+                        self._tending[shard] = group.start(self._tend(shard, purge_tasks.get(shard)))
                 await self._pause(position, self._tending)
         raise AssertionError("unreachable")
 
@@ -124,11 +126,11 @@ class Leadership:
         """A snapshot that ends may have made an earlier view useless, and one that came and went may have left one."""
         return self._snapshots.kept, self._snapshots.taking, self._snapshots.taken
 
-    async def _tend(self, shard: int, debt: Debt | None) -> None:
+    async def _tend(self, shard: int, purge_task: PurgeTask | None) -> None:
         async with self.archive.turns[shard]:
             went_well = [await self._try(shard, "thin", self._thin(shard))]
-            if debt:
-                went_well.append(await self._try(shard, "purge", self._custodian.settle(debt)))
+            if purge_task:
+                went_well.append(await self._try(shard, "purge", self._custodian.settle(purge_task)))
             if self._custodian.has_relapsed(shard):
                 went_well.append(await self._try(shard, "relapse", self._custodian.purge_again(shard)))
             else:
@@ -139,7 +141,7 @@ class Leadership:
                     went_well.append(await self._try(shard, "save", taking.step(shard)))
                     if taking is not self._follow_taking():  # it has ended meanwhile, so no later step would succeed
                         self._troubles.pop((shard, "save"), None)
-            elif not debt and self._is_scrub_due(shard):
+            elif not purge_task and self._is_scrub_due(shard):
                 went_well.append(await self._try(shard, "scrub", self._scrub(shard)))
         if not all(went_well):
             await asyncio.sleep(RETRY_S)
@@ -271,7 +273,7 @@ class Leadership:
         wanted, shards = self._retention(), range(len(self._state.shards))
         is_thinned = all(self._thinned.get(shard) == wanted for shard in shards)
         return is_thinned and not (
-            self._snapshots.kept or self._snapshots.carbon_bases or self.archive.catalog.manifests
+            self._snapshots.kept or self._snapshots.write_backup_bases or self.archive.catalog.manifests
         )
 
     async def _sweep(self) -> NoReturn:
@@ -303,23 +305,23 @@ class Leadership:
                 loading.cancel()
             self._load_trouble = ""
 
-    async def _refill(self) -> NoReturn:
+    async def _reload(self) -> NoReturn:
         snapshots, loads = self._snapshots, dict[tuple[int, int], asyncio.Task[None]]()  # by shard and position
         async with TaskGroup() as group:
             while True:
-                due = {(shard, one.position): one for shard, one in snapshots.refills.items() if not one.unemptied}
+                due = {(shard, one.position): one for shard, one in snapshots.reloads.items() if not one.unemptied}
                 for key in [key for key in loads if key not in due]:
                     loads.pop(key).cancel()
-                for key, refill in due.items():
+                for key, reload in due.items():
                     if key not in loads:
-                        loads[key] = group.start(self._refill_shard(key[0], refill))
+                        loads[key] = group.start(self._reload_shard(key[0], reload))
                 await self._follower.changed.wait(60)
         raise AssertionError("unreachable")
 
-    async def _refill_shard(self, shard: int, refill: Refill) -> None:
-        loader = Loader(self._follower, self._dispatcher, self._snapshots.by_id[refill.snapshot].number)
+    async def _reload_shard(self, shard: int, reload: Reload) -> None:
+        loader = Loader(self._follower, self._dispatcher, self._snapshots.by_id[reload.snapshot].number)
         try:
-            while not await self._try(shard, "refill", loader.refill(shard, refill)):
+            while not await self._try(shard, "refill", loader.reload(shard, reload)):
                 await asyncio.sleep(RETRY_S)
         finally:
             self._troubles.pop((shard, "refill"), None)

@@ -12,7 +12,7 @@ from efface.engine.catalog import BUCKETS, bucket_of
 from efface.engine.slice import Slice, steps
 from efface.engine.view import View
 from efface.shard.calls import ToShard
-from efface.shard.refilling import as_owned
+from efface.shard.reloading import as_owned
 from efface.shard.routing import moved
 from efface.shard.store import Store
 from efface.shard.writes.markers import as_saved
@@ -156,7 +156,7 @@ def _lives_on(view: View, stub: Head) -> bool:
 
 def _is_gone(view: View, head: Head) -> bool:
     """One that only awaits a lost post for its children's sake has no name left, so no snapshot may keep that."""
-    if head.key in view.catalog.vacant and (outline := view.outline(head.key)) and outline.body:
+    if head.key in view.catalog.placeholders and (outline := view.outline(head.key)) and outline.body:
         return not outline.body.id
     return head.purged and not view.catalog.has_future(head.key)
 

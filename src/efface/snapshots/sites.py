@@ -12,7 +12,7 @@ from typing import Protocol, TypeVar
 from efface.base.config import shared
 from efface.base.config.layout import Credentials
 from efface.base.config.settings import PLACE_KEYS, NodeConfig
-from efface.bundle import facts
+from efface.bundle import recovery_records
 from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Full, ObjectStore, TakenOver
 from efface.bundle.tail import Bundle
 from efface.cluster.control.follower import StateFollower
@@ -76,8 +76,11 @@ class Site:
         return head
 
     async def require_no_history(self, folder: str = CONTENT) -> None:
-        """An old head or binder holds erased keys, and an old plain file erased text. Old sealed files need those."""
-        for name in HEAD, facts.FOLDER:
+        """An old head or recovery manifest holds erased keys, and an old plain file erased text.
+
+        Old sealed files need those.
+        """
+        for name in HEAD, recovery_records.FOLDER:
             await self.bundle.require_no_history(name)
         if self.holds_plain:
             await self.content.require_no_history(folder)

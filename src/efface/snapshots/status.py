@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from efface.base.ages import Age
 from efface.base.config.places import unshared_places
-from efface.cluster.control import carbons
+from efface.cluster.control import write_backups
 from efface.cluster.control.follower import StateFollower
 from efface.proof.documents import rfc3339
 from efface.snapshots.election import Election
@@ -45,7 +45,7 @@ class Outlook:
     def _lacks_base(self) -> bool:
         snapshots = self._snapshots
         is_behind = snapshots.newest_current < snapshots.least_base
-        return is_behind and self._state.size >= carbons.LEAST_NODES and carbons.need_snapshot(self._state)
+        return is_behind and self._state.size >= write_backups.LEAST_NODES and write_backups.need_snapshot(self._state)
 
     def _problems(self) -> dict[str, str]:
         election, has_archive = self._election, self._snapshots.marker

@@ -16,7 +16,7 @@ from efface.cluster.control.local_log import DATABASE, LocalLog
 from efface.cluster.control.placement import REPLICAS
 from efface.cluster.control.upgrade import awaited_keys, exposed_nodes
 from efface.erasure.ledger_store import LedgerStore
-from efface.upgrade.survey import has_all_stamps, needs_pass, survey
+from efface.upgrade.survey import has_all_rollback_counters, needs_pass, survey
 
 log = logging.getLogger(__name__)
 
@@ -32,20 +32,22 @@ async def begin(follower: StateFollower, erasures: LedgerStore, open_store: Call
     if not state.upgrade.began_at and needs_pass(own_log):
         found = await survey(own_log, state, erasures.complete_through, env.wall_ms(), {})
         if found.unvouched_starts:  # the nodes that have yet to start may clear those
-            await attempt(follower.changed.until(lambda: has_all_stamps(state), STRAGGLERS_S, "a node is away"))
-            heard = await insist(partial(_heard_stamps, follower, open_store), LOOK_S)
+            await attempt(
+                follower.changed.until(lambda: has_all_rollback_counters(state), STRAGGLERS_S, "a node is away")
+            )
+            heard = await insist(partial(_heard_rollback_counters, follower, open_store), LOOK_S)
             found = await survey(own_log, state, erasures.complete_through, env.wall_ms(), heard)
         if not state.upgrade.began_at:
             await insist(partial(follower.propose, found))
 
 
-async def _heard_stamps(follower: StateFollower, open_store: Callable[[str], ObjectStore]) -> dict[str, int]:
+async def _heard_rollback_counters(follower: StateFollower, open_store: Callable[[str], ObjectStore]) -> dict[str, int]:
     """The bundle also has those of the nodes that are away, or have left."""
     env, state = follower.env, follower.state
     if not state.bundle.shared or state.upgrade.began_at or state.snapshots.moving:  # a move waits for the pass
         return {}
     bundle, _ = await follow_moves(Bundle.of(env.config, open_store(env.settings.bundle_path)), open_store)
-    return (await bundle.require()).stamps
+    return (await bundle.require()).rollback_counters
 
 
 async def finish(follower: StateFollower) -> None:

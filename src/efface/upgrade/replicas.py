@@ -52,7 +52,7 @@ async def _log_shard(primary: Primary) -> None:
             each.handing_over and shard in each.shards for each in map(state.tenants.__getitem__, state.spreading)
         )
 
-    await primary.follower.wait_until(lambda: not may_get_strays())
+    await primary.control.wait_until(lambda: not may_get_strays())
     await primary.writable()
     for slice_ in primary.replica.slices():
         await _log_slice(primary, slice_)

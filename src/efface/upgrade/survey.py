@@ -8,7 +8,7 @@ from efface.base.tasks import paced
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
-from efface.cluster.etcd.stamps import LEAP
+from efface.cluster.etcd.rollback_counters import LEAP
 
 LOGS_SUBJECTS = 2  # the first format in whose time a record's new subjects were logged
 LOGS_TRUST = 3  # the same of starts on the operator's word. From then on, too, no rebuild put moved records back
@@ -20,7 +20,7 @@ def needs_pass(log: LocalLog) -> bool:
     return next(log.entries(0)).format < NEEDS_NO_PASS
 
 
-def has_all_stamps(state: ClusterState) -> bool:
+def has_all_rollback_counters(state: ClusterState) -> bool:
     return all(node.speaks >= LOGS_TRUST for name, node in state.nodes.items() if node.started and state.usable(name))
 
 
@@ -28,7 +28,7 @@ async def survey(
     log: LocalLog, state: ClusterState, proven_by: Callable[[int, int], int], now_ms: int, heard: Mapping[str, int]
 ) -> c.Upgraded:
     """`proven_by` gives the position through which all erasures were complete at an entry's position and time.
-    `heard` has the last stamps that the nodes heard of each other.
+    `heard` has the last rollback counters that the nodes heard of each other.
 
     A start on old folders forked the log, and what the bundle had beyond them was then logged again, with no mark.
     So a start counts as made after all subjects that were logged until the bundle is known to have had it.
@@ -65,31 +65,34 @@ async def _sound_starts(log: LocalLog, end: int, heard: Mapping[str, int]) -> di
     """By node, the positions at which a start that nobody vouched for has lost nothing.
 
     1d888f0 logged a start with a bare majority just like one on the operator's word. But only the second made the
-    disk's stamp leap, as its first start and each change of its disk did, and later releases log that stamp. A bare
-    majority loses writes only if a replica is revoked before it has been merged.
+    disk's rollback counter leap, as its first start and each change of its disk did, and later releases log that
+    counter. A bare majority loses writes only if a replica is revoked before it has been merged.
 
     One change may be logged by several starts, so it counts once the node has gone on. `old_disk` alone is no change,
     since a node that leaves a fork says that too.
     """
     then, through, lost_at = ClusterState(), dict[str, int](), 0
-    changes, changing, stamped = Counter[str](), set[str](), set[str]()
+    changes, changing, with_counter = Counter[str](), set[str](), set[str]()
     async for entry in _entries_while(log, lambda entry: entry.position <= end):
         then.position = entry.position
         for command in entry.commands:
             match command:
-                case c.Restarted(old_disk=True) if command.stray_key or command.lost_stamp:
+                case c.Restarted(old_disk=True) if command.stray_key or command.lost_counter:
                     changing.add(command.node)
                 case c.Restarted(old_disk=False) | c.Rejoin() if command.node in changing:
                     changing.remove(command.node)
                     changes[command.node] += 1
                 case c.Revoke() | c.RevokeReplicas() if any(command.node in shard.unmerged for shard in then.shards):
                     lost_at = entry.position
-            if isinstance(command, c.Restarted) and command.stamp:
-                stamped.add(command.node)
-                if not (command.trusted or command.old_disk) and command.stamp // LEAP == 1 + changes[command.node]:
+            if isinstance(command, c.Restarted) and command.rollback_counter:
+                with_counter.add(command.node)
+                if (
+                    not (command.trusted or command.old_disk)
+                    and command.rollback_counter // LEAP == 1 + changes[command.node]
+                ):
                     through[command.node] = entry.position
             then.apply(command)
-    through |= {node: end for node in heard.keys() - stamped if heard[node] // LEAP == 1 + changes[node]}
+    through |= {node: end for node in heard.keys() - with_counter if heard[node] // LEAP == 1 + changes[node]}
     return {node: range(lost_at + 1, position + 1) for node, position in through.items()}
 
 

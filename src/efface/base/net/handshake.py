@@ -17,7 +17,7 @@ from msgspec import Struct
 from efface.base.config.authority import is_endorsed, is_signature
 from efface.base.config.settings import Admission
 from efface.base.net import wire
-from efface.base.net.roll import Roll
+from efface.base.net.allow_list import AllowList
 from efface.base.versions import SPOKEN, Versions
 
 
@@ -44,7 +44,7 @@ _decode = msgspec.msgpack.Decoder(Greeting).decode
 
 class Identity:
     def __init__(self, cluster: str, secret: bytes, node: str, seed: bytes, admission: Admission | None) -> None:
-        self.node, self.roll, self.speaks, self.era = node, Roll(), SPOKEN, 0
+        self.node, self.allow_list, self.speaks, self.era = node, AllowList(), SPOKEN, 0
         self.listens_since_s = -math.inf
         self._cluster, self._secret, self._key = cluster, secret, Ed25519PrivateKey.from_private_bytes(seed)
         self._admission = admission or Admission(self._key.public_key().public_bytes_raw(), 0, b"")
@@ -82,18 +82,18 @@ class Identity:
 
     def check(self, side: bytes, greeting: Greeting) -> None:
         """Returns only if a node that has proved its key is a member, as far as this process knows by now."""
-        node, roll = greeting.node, self.roll
-        if node != self.node and node in roll.withdrawn:
+        node, allow_list = greeting.node, self.allow_list
+        if node != self.node and node in allow_list.withdrawn:
             raise Withdrawn("it has been removed from the cluster")
-        if known := self._admission.public_key if node == self.node else roll.keys.get(node):
+        if known := self._admission.public_key if node == self.node else allow_list.keys.get(node):
             if greeting.admission.public_key != known:
                 raise Stranger("its key is not the one that the log admitted")
         # A node that was down knows nothing of those added since, and may need them to catch up. It calls only
         # names that a member gave it, and takes a call on the operator's word.
         elif (
             side == b"caller"
-            and roll.operator_key
-            and not is_endorsed(roll.operator_key, self._cluster, node, greeting.admission)
+            and allow_list.operator_key
+            and not is_endorsed(allow_list.operator_key, self._cluster, node, greeting.admission)
         ):
             raise Stranger("the operator has not endorsed its key")
 

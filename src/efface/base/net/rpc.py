@@ -6,7 +6,7 @@ from typing import Any, ClassVar, Generic, Literal, NamedTuple, Protocol, TypeVa
 
 from msgspec import Struct
 
-from efface.base.net.roll import Roll
+from efface.base.net.allow_list import AllowList
 
 Reply = TypeVar("Reply")
 
@@ -57,8 +57,8 @@ class Network(Protocol):
         """Says where a node listens."""
 
     @property
-    def roll(self) -> Roll:
+    def allow_list(self) -> AllowList:
         """All that `admit` has said."""
 
-    def admit(self, roll: Roll) -> None:
+    def admit(self, allow_list: AllowList) -> None:
         """Says who the members are. Connections with any other node end."""

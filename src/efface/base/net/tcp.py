@@ -12,10 +12,10 @@ from efface.base.config import pki
 from efface.base.config.settings import ROLE_PORTS, NodeConfig
 from efface.base.errors import Unavailable
 from efface.base.net import wire
+from efface.base.net.allow_list import AllowList, read_allow_list
 from efface.base.net.connection import Connection
 from efface.base.net.handshake import Identity
 from efface.base.net.listener import Listener
-from efface.base.net.roll import Roll, read_roll
 from efface.base.net.rpc import ANY, Address, C, Call, Reply
 from efface.base.tasks import Signal
 
@@ -42,9 +42,9 @@ class TcpNetwork:
         self._identity = Identity(
             config.cluster_id, config.cluster_secret, me.node, config.node_signing_key, config.admissions.get(me.node)
         )
-        self._identity.roll, self._identity.era = read_roll(config.data), era
+        self._identity.allow_list, self._identity.era = read_allow_list(config.data), era
         self._dismissed_by: set[str] = set()
-        self.roll_changed = Signal()
+        self.allow_list_changed = Signal()
         self._listener = Listener(_name(me), self._identity)
         self._servers: list[asyncio.Server] = []
         self._links: dict[Address, Connection] = {}
@@ -88,22 +88,22 @@ class TcpNetwork:
                 self._links.pop(address).close()
 
     @property
-    def roll(self) -> Roll:
-        return self._identity.roll
+    def allow_list(self) -> AllowList:
+        return self._identity.allow_list
 
-    def admit(self, roll: Roll) -> None:
-        if (merged := self.roll.including(roll)) != self.roll:
-            self._identity.roll = merged
+    def admit(self, allow_list: AllowList) -> None:
+        if (merged := self.allow_list.including(allow_list)) != self.allow_list:
+            self._identity.allow_list = merged
             self._listener.check_callers()
             for link in self._links.values():
                 link.check_listener()
-            self.roll_changed.notify()
+            self.allow_list_changed.notify()
 
     @property
     def is_withdrawn(self) -> bool:
         """By this node's log, or else by two others' word: one alone may be a removed node, of which we know not."""
         others = len(self._places) - 1
-        return self._me.node in self.roll.withdrawn or len(self._dismissed_by) >= (2 if others > 1 else 1)
+        return self._me.node in self.allow_list.withdrawn or len(self._dismissed_by) >= (2 if others > 1 else 1)
 
     async def close(self) -> None:
         self._is_closed = True

@@ -1,1 +1,1 @@
-"""The recovery log: what has been acknowledged since the tail and the binders were last written."""
+"""The recovery log: what has been acknowledged since the tail and the recovery manifests were last written."""

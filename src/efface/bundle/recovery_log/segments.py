@@ -33,7 +33,7 @@ Stamp = tuple[int, int, int]  # a generation, a term and a number, which order a
 
 
 class Entry(Struct, array_like=True, frozen=True, tag=0, gc=False):
-    """Of a shard. Its primary has sealed it under a key that only the binder has."""
+    """Of a shard. Its primary has sealed it under a key that only the recovery manifest has."""
 
     shard: int
     generation: int

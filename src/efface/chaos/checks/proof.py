@@ -15,7 +15,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from efface.chaos.facts import NEVER, Facts
-from efface.chaos.history import STAMP_LOST, Call, Event
+from efface.chaos.history import ROLLBACK_COUNTER_LOST, Call, Event
 
 Json = dict[str, Any]
 Span = tuple[float, float]
@@ -200,7 +200,7 @@ def _unexplained(facts: Facts, node: int, revoked_in: list[tuple[Span, Call]]) -
     absences, limit_s = _absences(facts, node), facts.setup.evict_after_s
     least_s = _AWAY_SHARE * limit_s if limit_s else _AWAY_WITH_UNKNOWN_LIMIT_S
     faults = [event for event in facts.events if event.kind == "fault" and node in event.nodes]
-    lost = [fault.start for fault in faults if fault.name in _DISK_LOSING or STAMP_LOST in fault.detail]
+    lost = [fault.start for fault in faults if fault.name in _DISK_LOSING or ROLLBACK_COUNTER_LOST in fault.detail]
 
     def without(absence: Span) -> list[tuple[Span, Call]]:
         return [(erasure, call) for erasure, call in revoked_in if not _explains(absence, erasure)]

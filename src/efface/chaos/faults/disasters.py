@@ -19,7 +19,7 @@ from efface.chaos.wire import PATIENCE_S
 
 # Longer than a bare majority waits for the rest, with a slow start on top.
 _WRONG_STORAGE_S = 12.0
-_BACKUP_AGE_S = 8.0  # the bundle's stamps are a few seconds old
+_BACKUP_AGE_S = 8.0  # the bundle's rollback counters are a few seconds old
 _BUNDLE_TIMEOUT_S = 10.0
 
 

@@ -10,7 +10,7 @@ from efface.base.tasks import attempt, every, now_s, to_tick_s, together
 from efface.bundle.copies import Damaged
 from efface.bundle.tail import TAIL, Bundle, Part, Tail
 from efface.cluster.bundling.appender import CALL_S, Appender
-from efface.cluster.bundling.lookout import Lookout
+from efface.cluster.bundling.lease_monitor import LeaseMonitor
 from efface.cluster.bundling.site import Site
 from efface.cluster.control.log import Log
 
@@ -22,9 +22,9 @@ SCRUB_BYTES_S = 64 << 10
 
 
 class BundleScrub:
-    def __init__(self, env: Environment, own: Log, site: Site, lookout: Lookout, appender: Appender) -> None:
+    def __init__(self, env: Environment, own: Log, site: Site, lease_monitor: LeaseMonitor, appender: Appender) -> None:
         self._env, self._log, self._state, self._site = env, own, own.state, site
-        self._lookout, self._appender = lookout, appender
+        self._lease_monitor, self._appender = lease_monitor, appender
 
     async def run(self) -> None:
         await together(self._scrub(), every(TICK_S, self._mend_tail))
@@ -34,7 +34,7 @@ class BundleScrub:
         after, due_s, taken = 0, now_s() + REST_S, self._state.snapshots.taken
         while True:
             await asyncio.sleep(to_tick_s(TICK_S))
-            if not (seen := self._lookout.seen) or not self._holds(seen[1]):
+            if not (seen := self._lease_monitor.seen) or not self._holds(seen[1]):
                 continue
             (bundle, tail), begun = seen, self._state.snapshots.taken
             if tail.writer == self._env.node and tail.parts and (begun != taken or now_s() >= due_s):
@@ -60,13 +60,18 @@ class BundleScrub:
 
         A claim since that look is still waiting for it to run out, and then finds that the tail is not its own.
         """
-        lookout = self._lookout
-        if lookout.seen or not (last := lookout.last_seen) or not lookout.look_lasts or not self._site.booted:
+        lease_monitor = self._lease_monitor
+        if (
+            lease_monitor.seen
+            or not (last := lease_monitor.last_seen)
+            or not lease_monitor.look_lasts
+            or not self._site.booted
+        ):
             return
         bundle, tail = last
         async with self._site.within(CALL_S):
             stored = await bundle.store.get(TAIL)
-        if not stored or not lookout.look_lasts:
+        if not stored or not lease_monitor.look_lasts:
             return
         with contextlib.suppress(Damaged):
             bundle.decode(stored)

@@ -46,7 +46,7 @@ class Lease:
             if env.uptime_s() < began_s + LOOK_LASTS_S:  # else a claim may have found the host vacant meanwhile
                 lease_s = min(env.settings.bundle_lease_s, terms.longest_s)
                 self.extend(began_s + lease_s, terms.host)
-                env.board.set_long_lease_began_s(began_s if lease_s >= LONG_LEASE_S else 0)
+                env.counters.set_long_lease_began_s(began_s if lease_s >= LONG_LEASE_S else 0)
 
     def announce(self) -> None:
         self._env.presence.hold(self._state.bundle.generation)
@@ -60,12 +60,12 @@ class Lease:
     def extend(self, ends_s: float, host: bytes = b"") -> None:
         if ends_s >= self.ends_s:
             self.ends_s, self.host = ends_s, host
-            self._env.board.lease_until(ends_s)
+            self._env.counters.lease_until(ends_s)
 
     def end(self) -> None:
         self.ends_s = -math.inf
-        self._env.board.lease_until(0)
-        self._env.board.set_long_lease_began_s(0)
+        self._env.counters.lease_until(0)
+        self._env.counters.set_long_lease_began_s(0)
 
     def give_up(self) -> None:
         """Not while a question is under way."""

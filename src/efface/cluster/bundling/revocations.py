@@ -30,7 +30,7 @@ from efface.cluster.control.mirrors import Mirrors
 from efface.cluster.control.placement import REPLICAS
 
 PATIENCE_S = 3.0
-GLANCE_S = 0.3  # for another node's call, which must not fail for a bundle that hangs
+SHORT_LOOK_S = 0.3  # for another node's call, which must not fail for a bundle that hangs
 NOTES_S = 1.0
 LOOK_S = 60.0
 CANNOT_TELL = (
@@ -93,7 +93,7 @@ class Revocations:
 
     async def withdraws(self, node: str) -> bool | None:
         """None if the bundle has not been read of late. A look that is too slow for this call serves the next."""
-        await attempt(self._await_look(GLANCE_S))
+        await attempt(self._await_look(SHORT_LOOK_S))
         if node in self._withdrawn:
             return True
         read_at_s = self._home_read_at_s if self._has_none_to_spare() else self._known_at_s

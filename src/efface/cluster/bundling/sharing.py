@@ -13,17 +13,17 @@ from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, attempt_all, insist, now_s, to_tick_s
-from efface.bundle import facts, founding
+from efface.bundle import founding, recovery_records
 from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.tail import Bundle, Tail, new_origin
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.site import Site
 from efface.cluster.control import commands as c
 from efface.cluster.control.bundle import sharers
-from efface.cluster.control.carbons import kept_waiting
 from efface.cluster.control.log import Log
 from efface.cluster.control.model import majority
 from efface.cluster.control.placement import REPLICAS
+from efface.cluster.control.write_backups import kept_waiting
 
 ASK_S = 2.0
 TURN_S = 1.0  # each control node leaves it to those before it for this long
@@ -147,7 +147,7 @@ class Sharing:
         if tail and not self._state.bundle.decided_at and not marker and not await self._site.contains(bundle, tail):
             raise ArchiveError(f"{bundle.store.place} shows that this cluster has been founded before")
         if tail is None:
-            await bundle.store.require_no_history(facts.FOLDER)
+            await bundle.store.require_no_history(recovery_records.FOLDER)
             await founding.use_up(self._env.config, bundle.store)
         return bundle, tail or await bundle.swap(Tail(new_origin(), self._state.bundle.generation))
 

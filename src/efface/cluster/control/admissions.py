@@ -5,11 +5,11 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 from efface.base.config.settings import Admission, Authority, NodeConfig
-from efface.base.net.roll import Roll
+from efface.base.net.allow_list import AllowList
 from efface.cluster.control import commands as c
 from efface.cluster.control.model import Node, without
 
-# The commands after which the roll may be another.
+# The commands after which the allow list may be another.
 CHANGES = c.Entrust | c.AddNode | c.Withdraw
 
 
@@ -25,9 +25,9 @@ class Admissions(Struct):
         return self.authority.public_key if self.authority else b""
 
     @property
-    def roll(self) -> Roll:
+    def allow_list(self) -> AllowList:
         keys = {name: admission.public_key for name, admission in self.by_node.items()}
-        return Roll(self.operator_key, keys, {name: self.serials.get(name, b"") for name in self.withdrawn})
+        return AllowList(self.operator_key, keys, {name: self.serials.get(name, b"") for name in self.withdrawn})
 
     @property
     def members(self) -> dict[str, Admission]:

@@ -10,7 +10,7 @@ from efface.cluster.control.keyring import Keyring
 from efface.cluster.control.mirrors import Mirrors
 
 RECORDS_SINCE = 6  # the cluster's version from which there is a recovery log
-ANY_KEY = b""  # among a shard's signers, until its binder is known to be under a logged key
+ANY_KEY = b""  # among a shard's signers, until its recovery manifest is known to be under a logged key
 
 
 class BundleState(Struct):
@@ -20,14 +20,16 @@ class BundleState(Struct):
     generation: int = 0
     holds: int = 0  # the log through this position, at least
     irrevocable_at: int = 0  # no erasure and no revocation of a token comes after this position, once it is decided
-    binders: dict[int, int] = {}  # by shard: the position at which the log learnt that it has one
-    signers: dict[int, list[bytes]] = {}  # by shard: the keys that its binder may be under, the oldest first
+    # By shard: the position at which the log learnt that it has one.
+    manifests: dict[int, int] = field(name="binders", default_factory=dict)
+    signers: dict[int, list[bytes]] = {}  # by shard: the keys that its recovery manifest may be under, the oldest first
     entry_keys: dict[int, bytes] = {}  # by shard
     adoption: str = ""  # the last time that the nodes went on with a copy of it
-    adopted_terms: list[int] = []  # each shard's term then. A binder of that term or an earlier one may be old
+    adopted_terms: list[int] = []  # each shard's term then. A manifest of that term or an earlier one may be old
     moved_at: int = 0  # the position at which a move last began or ceased to switch
     mirrors: Mirrors = field(default_factory=Mirrors)
-    binder_counts: dict[int, int] = {}  # by shard: the highest that its binder is known to have had
+    # By shard: the highest that its recovery manifest is known to have had.
+    manifest_counts: dict[int, int] = field(name="binder_counts", default_factory=dict)
     witnesses: Annotated[dict[int, dict[int, c.SetWitness]], since(7)] = {}  # by shard and term
     accepted_terms: Annotated[dict[int, int], since(7)] = {}  # by shard: the last that was given up with no proof
 
@@ -48,7 +50,7 @@ class BundleState(Struct):
     def replace_entry_key(self, command: c.EntryKey, position: int) -> None:
         if self.entry_keys.get(command.shard, b"") == command.replaces:
             self.entry_keys[command.shard] = command.public
-            self.binders.setdefault(command.shard, position)
+            self.manifests.setdefault(command.shard, position)
 
     def change_witnesses(self, command: c.SetWitness | c.ForgetWitnesses) -> None:
         its = self.witnesses.get(command.shard, {})
@@ -68,26 +70,31 @@ class BundleState(Struct):
             self.witnesses, self.accepted_terms = {shard: {} for shard in range(shards)}, {}
 
     def may_be_copied(self, shard: int, term: int) -> bool:
-        """Whether a binder that was last written in this term may have come with a copy."""
+        """Whether a recovery manifest that was last written in this term may have come with a copy."""
         return shard < len(self.adopted_terms) and term <= self.adopted_terms[shard]
 
     def signers_of(self, shard: int) -> list[bytes]:
-        """0.3.0 logged no keys. A restore or a recovery trusts a binder as it does the log, which may lack its key."""
-        return self.signers.get(shard, [ANY_KEY] if shard in self.binders else [])
+        """0.3.0 logged no keys.
+
+        A restore or a recovery trusts a recovery manifest as it does the log, which may lack its key.
+        """
+        return self.signers.get(shard, [ANY_KEY] if shard in self.manifests else [])
 
     def apply(
-        self, command: c.ShareBundle | c.ClaimBundle | c.Bundled | c.BinderMade | c.BinderKey, position: int
+        self,
+        command: c.ShareBundle | c.ClaimBundle | c.Bundled | c.RecoveryManifestMade | c.RecoveryManifestKey,
+        position: int,
     ) -> None:
         match command:
             case c.ShareBundle() if command.decided_at == self.decided_at:
                 self.decided_at, self.origin, self.seen_by = position, command.origin, command.seen_by
             case c.Bundled() if self.shared:
                 self.holds = max(self.holds, command.position)
-            case c.BinderMade():
-                self.binders.setdefault(command.shard, position)
-                if command.count > self.binder_counts.get(command.shard, 0):
-                    self.binder_counts[command.shard] = command.count
-            case c.BinderKey():
+            case c.RecoveryManifestMade():
+                self.manifests.setdefault(command.shard, position)
+                if command.count > self.manifest_counts.get(command.shard, 0):
+                    self.manifest_counts[command.shard] = command.count
+            case c.RecoveryManifestKey():
                 keys = self.signers_of(command.shard)
                 keys = keys[keys.index(command.found) :] if command.found in keys else keys
                 self.signers[command.shard] = list(dict.fromkeys([*keys, command.key]))

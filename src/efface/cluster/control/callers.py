@@ -72,7 +72,7 @@ class Callers:
         if not is_decided(node):
             raise Unavailable(f"{env.node} reaches too few nodes to tell whether {node} has been removed")
         # A node that may serve has lately found nothing in the bundle that its own log lacks.
-        must_look = not is_decided() and (is_for_share or env.uptime_s() >= env.board.look_ends_s())
+        must_look = not is_decided() and (is_for_share or env.uptime_s() >= env.counters.look_ends_s())
         by_bundle = must_look and await self._bundle_withdraws(node)
         if by_bundle or is_withdrawn():
             raise withdrawn(node)

@@ -12,11 +12,12 @@ The replica's own view, from which it decides whether it may answer or sign, is 
 from enum import Enum, IntFlag, StrEnum, auto
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
-SAME_HISTORY = 1 << 31  # a disk's stamp never rises by as much, and a replacement's leaps by more (etcd/stamps.py)
-NO_DISK = -SAME_HISTORY  # a stamp that no disk matches
+# A disk's rollback counter never rises by as much, and a replacement's leaps by more (etcd/rollback_counters.py).
+SAME_HISTORY = 1 << 31
+NO_DISK = -SAME_HISTORY  # a rollback counter that no disk matches
 
 
 class Role(StrEnum):
@@ -71,8 +72,8 @@ class Transition(NamedTuple):
     to: Role | None = None
     raises: Doubt = Doubt.NONE
     ends: Doubt = Doubt.NONE
-    lost_stamp: int | None = None
-    standby_stamp: int | None = None
+    lost_counter: int | None = None
+    standby_counter: int | None = None
 
 
 TRANSITIONS = {
@@ -83,26 +84,28 @@ TRANSITIONS = {
     Event.POOL: Transition(_ANY, Role.SUSPECT),
     Event.DROP: Transition(MEMBERS, Role.FORMER),
     Event.RELEASE: Transition(frozenset({Role.FORMER}), Role.NONE),
-    Event.START_EMPTY: Transition(CUSTODIANS, raises=Doubt.EMPTIED, standby_stamp=0),
-    Event.START_OLD: Transition(CUSTODIANS, raises=Doubt.OUTDATED, standby_stamp=0),
+    Event.START_EMPTY: Transition(CUSTODIANS, raises=Doubt.EMPTIED, standby_counter=0),
+    Event.START_OLD: Transition(CUSTODIANS, raises=Doubt.OUTDATED, standby_counter=0),
     Event.START_ON_LOST_DISK: Transition(_ANY, ends=Doubt.EMPTIED | Doubt.OUTDATED),
     Event.OUTDATE_LOST_DISK: Transition(
-        _ANY - {Role.TRUSTED}, raises=Doubt.OUTDATED, lost_stamp=NO_DISK, standby_stamp=0
+        _ANY - {Role.TRUSTED}, raises=Doubt.OUTDATED, lost_counter=NO_DISK, standby_counter=0
     ),
     Event.FIND_DAMAGE: Transition(_ANY, raises=Doubt.INCOMPLETE),
     Event.FIND_WHOLE: Transition(_ANY, ends=Doubt.INCOMPLETE),
-    Event.FILL: Transition(frozenset({Role.TRUSTED}), ends=Doubt.LACKING, lost_stamp=0, standby_stamp=0),
+    Event.FILL: Transition(frozenset({Role.TRUSTED}), ends=Doubt.LACKING, lost_counter=0, standby_counter=0),
     Event.OWE_MERGE: Transition(CUSTODIANS, raises=Doubt.UNMERGED),
     Event.MERGE: Transition(_ANY, ends=Doubt.UNMERGED),
-    Event.RELOAD: Transition(_ANY, ends=Doubt.LACKING | Doubt.UNMERGED, lost_stamp=0, standby_stamp=0),
+    Event.RELOAD: Transition(_ANY, ends=Doubt.LACKING | Doubt.UNMERGED, lost_counter=0, standby_counter=0),
 }
 
 
 class Holder(Struct, frozen=True, omit_defaults=True):
     role: Role = Role.NONE
     doubts: Doubt = Doubt.NONE
-    lost_stamp: int = 0  # the last stamp of the disk that the node has lost, until the replica is whole again
-    standby_stamp: int = 0  # the last stamp of the disk that stood in for the lost one, while the lost one is back
+    # The last counter of the disk that the node has lost, until the replica is whole again.
+    lost_counter: int = field(name="lost_stamp", default=0)
+    # The last counter of the disk that stood in for the lost one, while the lost one is back.
+    standby_counter: int = field(name="standby_stamp", default=0)
 
     def after(self, event: Event) -> "Holder":
         step = TRANSITIONS[event]
@@ -111,33 +114,38 @@ class Holder(Struct, frozen=True, omit_defaults=True):
         return Holder(
             step.to or self.role,
             self.doubts & ~step.ends | step.raises,
-            self.lost_stamp if step.lost_stamp is None else step.lost_stamp,
-            self.standby_stamp if step.standby_stamp is None else step.standby_stamp,
+            self.lost_counter if step.lost_counter is None else step.lost_counter,
+            self.standby_counter if step.standby_counter is None else step.standby_counter,
         )
 
-    def after_start(self, stamp: int, lost_stamp: int, is_blank: bool, has_files: bool) -> "Holder":
+    def after_start(self, rollback_counter: int, lost_counter: int, is_blank: bool, has_files: bool) -> "Holder":
         """The arguments are those of `Restarted`. `has_files` is false if the node has nothing of the shard."""
-        lost_stamp = lost_stamp if self.role in CUSTODIANS else 0
-        holder = self._having_lost(lost_stamp) if lost_stamp else self
-        if has_files and holder._is_lost_disk(stamp):
-            return replace(holder, standby_stamp=holder.standby_stamp or lost_stamp).after(Event.START_ON_LOST_DISK)
+        lost_counter = lost_counter if self.role in CUSTODIANS else 0
+        holder = self._having_lost(lost_counter) if lost_counter else self
+        if has_files and holder._is_lost_disk(rollback_counter):
+            return replace(holder, standby_counter=holder.standby_counter or lost_counter).after(
+                Event.START_ON_LOST_DISK
+            )
         return holder.after(Event.START_OLD if has_files else Event.START_EMPTY) if is_blank else holder
 
     @property
     def may_return(self) -> bool:
         """Whether the disk or the folder that the node has lost would still be taken back as whole."""
-        return bool(self.doubts & (Doubt.EMPTIED | Doubt.OUTDATED)) and self.lost_stamp != NO_DISK
+        return bool(self.doubts & (Doubt.EMPTIED | Doubt.OUTDATED)) and self.lost_counter != NO_DISK
 
-    def _having_lost(self, stamp: int) -> "Holder":
-        """The stamp of a disk that is put back leaps too. The disk is known by its new one once that has been heard."""
-        if self.standby_stamp and stamp >= self.standby_stamp + SAME_HISTORY:
-            return replace(self, lost_stamp=stamp, standby_stamp=0)
-        return replace(self, lost_stamp=self.lost_stamp or stamp)
+    def _having_lost(self, rollback_counter: int) -> "Holder":
+        """The rollback counter of a disk that is put back leaps too.
 
-    def _is_lost_disk(self, stamp: int) -> bool:
+        The disk is known by its new one once that has been heard.
+        """
+        if self.standby_counter and rollback_counter >= self.standby_counter + SAME_HISTORY:
+            return replace(self, lost_counter=rollback_counter, standby_counter=0)
+        return replace(self, lost_counter=self.lost_counter or rollback_counter)
+
+    def _is_lost_disk(self, rollback_counter: int) -> bool:
         """Where only the folder of replicas went, the folder's manifest judges the files."""
-        if self.lost_stamp:
-            return self.lost_stamp <= stamp < self.lost_stamp + SAME_HISTORY
+        if self.lost_counter:
+            return self.lost_counter <= rollback_counter < self.lost_counter + SAME_HISTORY
         return Doubt.EMPTIED in self.doubts
 
 

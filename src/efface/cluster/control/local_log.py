@@ -16,10 +16,10 @@ from efface.base.environment import Environment
 from efface.base.packed_rows import PackedRows
 from efface.cluster.control import commands as c
 from efface.cluster.control import guards, redactions, requests
-from efface.cluster.control.shared import sieve_of
-from efface.cluster.control.sieve import Sieve
+from efface.cluster.control.shared import tombstone_filter_of
 from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import Tip
+from efface.cluster.control.tombstone_filter import TombstoneFilter
 
 DATABASE = "log"
 PAGE_BYTES = 1 << 20
@@ -31,7 +31,7 @@ INDEXED_A_STEP = 256
 WRITE_AHEAD_PAGES = 16_000
 WRITE_AHEAD_KEPT_BYTES = 4 << 20
 
-_NO_SIEVE = Sieve(memoryview(b""))
+_NO_TOMBSTONE_FILTER = TombstoneFilter(memoryview(b""))
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS entries (position INTEGER PRIMARY KEY, raw BLOB NOT NULL);
@@ -68,8 +68,8 @@ class _Checkpoint(msgspec.Struct):
 
 
 class LocalLog:
-    def __init__(self, db: apsw.Connection, sieve: Sieve = _NO_SIEVE) -> None:
-        self._db, self._sieve = db, sieve
+    def __init__(self, db: apsw.Connection, tombstone_filter: TombstoneFilter = _NO_TOMBSTONE_FILTER) -> None:
+        self._db, self._tombstone_filter = db, tombstone_filter
         db.pragma("wal_autocheckpoint", WRITE_AHEAD_PAGES)
         db.pragma("journal_size_limit", WRITE_AHEAD_KEPT_BYTES)
         db.execute(_SCHEMA + redactions.SCHEMA + requests.SCHEMA + guards.SCHEMA)
@@ -120,7 +120,7 @@ class LocalLog:
                         case _ if isinstance(command, c.HoldCommand):
                             self._guard_index.add(command, entry)
         for some, position in erased:
-            self._sieve.add(some, position)
+            self._tombstone_filter.add(some, position)
 
     def index_reached(self) -> Iterator[None]:
         """A short step at a time. In the order of their digests, or nearly each would cost the write of a page."""
@@ -200,18 +200,18 @@ def _touch(db: apsw.Connection) -> None:
 class Tombstones:
     """The other processes' view of the archive. It is never behind what they have applied."""
 
-    def __init__(self, db: apsw.Connection, sieve: Sieve = _NO_SIEVE) -> None:
-        self._db, self._sieve, self.may_have = db, sieve, sieve.may_have
+    def __init__(self, db: apsw.Connection, tombstone_filter: TombstoneFilter = _NO_TOMBSTONE_FILTER) -> None:
+        self._db, self._tombstone_filter, self.may_have = db, tombstone_filter, tombstone_filter.may_have
         self.redactions, self.requests = redactions.Redactions(db), requests.Requests(db)
         self.guards = guards.Guards(db)
 
     @classmethod
     def of(cls, env: Environment) -> "Tombstones":
-        return cls(env.open_database(DATABASE), sieve_of(env))
+        return cls(env.open_database(DATABASE), tombstone_filter_of(env))
 
     def among(self, digests: Sequence[bytes], through: int) -> set[bytes]:
         """Those of the digests that were erased at or before a position."""
-        known, doubtful = self._sieve.sift(digests)
+        known, doubtful = self._tombstone_filter.sift(digests)
         erased = self._among("tombstones", doubtful, through)
         return erased.union([digest for digest, position in known.items() if position <= through]) if known else erased
 

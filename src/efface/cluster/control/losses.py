@@ -6,7 +6,7 @@ While none has, a record's own head is the whole truth about its subjects and it
 
 from collections.abc import Iterable
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 
 class TrustedStart(Struct, array_like=True):
@@ -34,12 +34,13 @@ class Losses(Struct):
     trusted_at: int = 0  # the same, of the last start on the operator's word, or `rescue` since
     trusted_starts: list[TrustedStart] = []
     reloaded_at: dict[int, int] = {}  # by shard: the position at which it last began again from a snapshot
-    write_sets: dict[int, list[tuple[str, ...]]] = {}  # by shard: each write is on all of one set (regrouping.py)
+    write_sets: dict[int, list[tuple[str, ...]]] = {}  # by shard: each write is on all of one set (merge_partial.py)
     # A checkpoint of an earlier release lacks these three. That only has more logged (`LogForgotten`).
     restored_term: int = 0  # the first after the last restore
     restored_through: int = 0  # the position of the last loss that was only a part of that restore
     reloading: dict[int, None] = {}  # the shards that have had no trusted replica since they began again
-    regrouping: dict[int, None] = {}  # the same, since a `Regroup`
+    # The same, since a `MergePartial`.
+    merging_partial: dict[int, None] = field(name="regrouping", default_factory=dict)
     depleted: dict[int, None] = {}  # those with too few trusted replicas ever since a holder was revoked
     subjects_logged_at: int = 0  # the position of the last `LogSubjects`, from version 4 on
     fallbacks: dict[int, Fallback] = {}  # the last of each shard
@@ -78,5 +79,5 @@ class Losses(Struct):
         self.latest_at = position
         for shard in shards:
             self.reloaded_at[shard], self.reloading[shard] = position, None
-            for each in self.write_sets, self.regrouping, self.depleted:
+            for each in self.write_sets, self.merging_partial, self.depleted:
                 each.pop(shard, None)

@@ -5,7 +5,7 @@ from collections.abc import Container, Iterable, Mapping
 from functools import cached_property
 from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from efface.base.config.settings import Member
@@ -96,7 +96,8 @@ class Shard(Struct, frozen=True, dict=True):
     members: tuple[str, ...]  # the nodes that get every change, in the order in which they take over
     replicas: dict[str, Holder]  # by node, in the order in which they became custodians, which certificates keep
     nbytes: int = 0  # the size of a copy, as of the last change of members that its primary made
-    cramped: tuple[str, ...] = ()  # nodes that were taken on with no room for a copy, and get none until they have it
+    # Nodes that were taken on with no room for a copy, and get none until they have it.
+    out_of_space: tuple[str, ...] = field(name="cramped", default=())
 
     @classmethod
     def founded_on(cls, nodes: tuple[str, ...]) -> "Shard":
@@ -131,7 +132,7 @@ class Shard(Struct, frozen=True, dict=True):
     @cached_property
     def roomy(self) -> tuple[str, ...]:
         """The members that have a whole copy, or room for one."""
-        return tuple(node for node in self.members if node not in self.cramped)
+        return tuple(node for node in self.members if node not in self.out_of_space)
 
     @cached_property
     def holders(self) -> tuple[str, ...]:

@@ -1,7 +1,7 @@
 """Reads the checkpoints of cluster versions 1 to 3, which list a shard's nodes by role and by doubt."""
 
 import msgspec
-from msgspec import Raw, Struct
+from msgspec import Raw, Struct, field
 from msgspec.structs import replace
 
 from efface.cluster.control.holders import NO_HOLDER, Doubt, Holder, Role
@@ -26,7 +26,7 @@ class _Losses(Struct):
     emptied: dict[int, _Nodes] = {}
     incomplete: dict[int, _Nodes] = {}
     outdated: dict[int, _Nodes] = {}
-    stamps: dict[int, dict[str, int]] = {}
+    rollback_counters: dict[int, dict[str, int]] = field(name="stamps", default_factory=dict)
     returned: dict[int, dict[str, int]] = {}
 
 
@@ -55,7 +55,7 @@ def _with_holders(number: int, old: _Shard, losses: _Losses) -> Shard:
     for doubt, by_shard in doubts.items():
         for node in by_shard.get(number, ()):
             found[node] = replace(holder := found.get(node, NO_HOLDER), doubts=holder.doubts | doubt)
-    for node, stamp in losses.stamps.get(number, {}).items():
+    for node, rollback_counter in losses.rollback_counters.get(number, {}).items():
         standby = losses.returned.get(number, {}).get(node, 0)
-        found[node] = replace(found.get(node, NO_HOLDER), lost_stamp=stamp, standby_stamp=standby)
+        found[node] = replace(found.get(node, NO_HOLDER), lost_counter=rollback_counter, standby_counter=standby)
     return Shard(old.epoch, old.term, old.primary, old.wanted, old.in_sync + old.joining, found)

@@ -3,7 +3,7 @@
 from collections.abc import Container
 
 from efface.cluster.control import commands as c
-from efface.cluster.control import regrouping
+from efface.cluster.control import merge_partial
 from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Event
 from efface.cluster.control.model import Node, Shard, majority, owner_of, without
@@ -55,9 +55,9 @@ def _take_out(state: StateFields, node: Node) -> None:
         if name in shard.members and number not in node.kept:
             primary = without(shard.trusted, name)[0] if shard.primary == name else shard.primary
             state.shards[number] = shard.dropping(name, term, primary)
-            if state.version >= regrouping.REVOCATIONS_SINCE:
-                regrouping.note_members(state, number, shard)
-    regrouping.note_revoked(state, name, [number for number in range(len(state.shards)) if number not in node.kept])
+            if state.version >= merge_partial.REVOCATIONS_SINCE:
+                merge_partial.note_members(state, number, shard)
+    merge_partial.note_revoked(state, name, [number for number in range(len(state.shards)) if number not in node.kept])
     spared = set(map(node.secret_of, node.kept))
     dealt = [secret for secret in state.dealings if state.living(secret)] + list(state.open_dealings)
     for secret in dict.fromkeys([*dealt, node.secret]):

@@ -1,7 +1,7 @@
 """Announces an entry of erasures and has the bundle hold it, once for all who wait for it.
 
-It is only a short cut. It leaves what it has achieved on the node's board, and whoever answers an erasure still does
-whatever the board does not show to be done.
+It is only a short cut. It leaves what it has achieved in the node's shared counters, and whoever answers an erasure
+still does whatever the shared counters do not show to be done.
 """
 
 import asyncio
@@ -17,12 +17,12 @@ Step = Callable[[int], Awaitable[object]]
 
 
 class Settling:
-    def __init__(self, board: SharedCounters, spacing: Spacing, announce: Step, hold: Step) -> None:
-        self._board, self._spacing, self._announce, self._hold = board, spacing, announce, hold
+    def __init__(self, counters: SharedCounters, spacing: Spacing, announce: Step, hold: Step) -> None:
+        self._counters, self._spacing, self._announce, self._hold = counters, spacing, announce, hold
         self._running: dict[int, asyncio.Task[None]] = {}
 
     async def wait(self, position: int, came_s: float) -> None:
-        if position > min(self._board.announced(), self._board.bundled()):
+        if position > min(self._counters.announced(), self._counters.bundled()):
             if position not in self._running:
                 self._running[position] = asyncio.create_task(self._settle(position, self._spacing.began_s))
             await asyncio.wait([self._running[position]], timeout=came_s + SETTLE_S - now_s())
@@ -32,9 +32,11 @@ class Settling:
             await step(position)
             note(position)
 
-        board = self._board
+        counters = self._counters
         try:
-            await attempt_all([take(self._hold, board.raise_bundled), take(self._announce, board.raise_announced)])
+            await attempt_all(
+                [take(self._hold, counters.raise_bundled), take(self._announce, counters.raise_announced)]
+            )
         finally:
             del self._running[position]
         self._spacing.note_settled(now_s() - began_s)

@@ -2,18 +2,18 @@
 
 from efface.base.environment import Environment
 from efface.cluster.control.ring import Ring
-from efface.cluster.control.sieve import Sieve
+from efface.cluster.control.tombstone_filter import TombstoneFilter
 
 _RING_BYTES = 1 << 20
 
 
 def ring_of(env: Environment) -> Ring:
-    return Ring(env.board.log_memory[: _ring_bytes(env)])
+    return Ring(env.counters.log_memory[: _ring_bytes(env)])
 
 
-def sieve_of(env: Environment) -> Sieve:
-    return Sieve(env.board.log_memory[_ring_bytes(env) :])
+def tombstone_filter_of(env: Environment) -> TombstoneFilter:
+    return TombstoneFilter(env.counters.log_memory[_ring_bytes(env) :])
 
 
 def _ring_bytes(env: Environment) -> int:
-    return min(len(env.board.log_memory) // 2, _RING_BYTES)
+    return min(len(env.counters.log_memory) // 2, _RING_BYTES)

@@ -83,7 +83,7 @@ class SignedStore(ControlStore):
 
     def _is_members(self, key: bytes) -> bool:
         """A removed node with no vote counts as withdrawn, since even a fresh log may lack the last few seconds."""
-        roll, state = self._env.net.roll, self._state
-        keys = roll.keys or {name: founder.public_key for name, founder in self._env.config.admissions.items()}
-        signers = [name for name in keys.keys() - roll.withdrawn if key == keys[name]]
+        allow_list, state = self._env.net.allow_list, self._state
+        keys = allow_list.keys or {name: founder.public_key for name, founder in self._env.config.admissions.items()}
+        signers = [name for name in keys.keys() - allow_list.withdrawn if key == keys[name]]
         return key == self._public_key or not all(map(state.has_left, signers))

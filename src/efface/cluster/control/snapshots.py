@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from efface.base.config.settings import PLACE_KEYS
 from efface.cluster.control import commands as c
@@ -70,7 +70,7 @@ class ArchiveMove(Struct):
         return self.target if self.failure else self.source
 
 
-class Refill(Struct):
+class Reload(Struct):
     """A shard that has been given up, until it is loaded again."""
 
     position: int
@@ -80,11 +80,11 @@ class Refill(Struct):
 
 
 class GivingUp(Struct):
-    """What a repeat of the operator's call is told, also once the refill has ended."""
+    """What a repeat of the operator's call is told, also once the reload has ended."""
 
     request: str
     snapshot: str
-    has_carbons: bool = False  # of every write that the snapshot lacks
+    has_write_backups: bool = field(name="has_carbons", default=False)  # of every write that the snapshot lacks
 
 
 class Snapshots(Struct):
@@ -108,16 +108,20 @@ class Snapshots(Struct):
     abandoned_in: dict[str, dict[str, str]] = {}  # by the same: those of its places that the cluster has left since
     inherited: tuple[str, ...] | None = None  # the markers that were abandoned as of the latest restore
     moves: dict[str, ArchiveMove] = {}  # oldest first
-    refills: dict[int, Refill] = {}  # by shard
+    reloads: dict[int, Reload] = field(name="refills", default_factory=dict)  # by shard
     given_up: dict[int, GivingUp] = {}  # the latest of each shard since the last restore
     rekeyed_at: int = 0  # a position
     salvaged_turn: int = 0  # leaders up to this turn have before them the archive that a move has copied and abandoned
     is_word_void: bool = False  # such a leader sent the last `ArchiveCommitted`, and so the command that follows it
-    carbon_keys: dict[str, bytes] = {}  # the latest, by the name of its secret
-    built_on: int = 0  # the carbons and a snapshot with a lower number may both lack a write
-    carbon_bases: dict[int, int] = {}  # the same by shard, as of when its carbons began. Only of those that have any
-    carbon_markers: tuple[str, ...] = ()  # earlier markers of this archive, whose carbons still count
-    carbons_until: int = 0  # however few the nodes are, carbons are made until a snapshot from this number on is whole
+    # The latest, by the name of its secret.
+    write_backup_keys: dict[str, bytes] = field(name="carbon_keys", default_factory=dict)
+    built_on: int = 0  # the write backups and a snapshot with a lower number may both lack a write
+    # The same by shard, as of when its write backups began. Only of those that have any.
+    write_backup_bases: dict[int, int] = field(name="carbon_bases", default_factory=dict)
+    # Earlier markers of this archive, whose write backups still count.
+    write_backup_markers: tuple[str, ...] = field(name="carbon_markers", default=())
+    # However few the nodes are, write backups are made until a snapshot from this number on is whole.
+    write_backups_until: int = field(name="carbons_until", default=0)
 
     def __post_init__(self) -> None:
         """Works out what a checkpoint of an earlier release lacks."""
@@ -133,9 +137,9 @@ class Snapshots(Struct):
         return f"archive/{max(self.restored_at, self.rekeyed_at)}"
 
     @property
-    def carbon_key(self) -> bytes | None:
-        """As in `CarbonKey`. None until one is logged."""
-        return self.carbon_keys.get(self.secret)
+    def write_backup_key(self) -> bytes | None:
+        """As in `WriteBackupKey`. None until one is logged."""
+        return self.write_backup_keys.get(self.secret)
 
     @property
     def own_markers(self) -> list[str]:
@@ -189,8 +193,8 @@ class Snapshots(Struct):
 
     @property
     def least_base(self) -> int:
-        """The lowest number of a snapshot that the carbons of every shard bring up to date."""
-        return max([self.built_on, *self.carbon_bases.values()])
+        """The lowest number of a snapshot that the write backups of every shard bring up to date."""
+        return max([self.built_on, *self.write_backup_bases.values()])
 
     @property
     def has_outdated(self) -> bool:
@@ -210,15 +214,15 @@ class Snapshots(Struct):
         return snapshot in self.by_id and self.by_id[snapshot].state == "ready"
 
     def in_use(self, snapshot: str) -> bool:
-        operation, loaded = self.rebuilding, [self.restoring, *(refill.snapshot for refill in self.refills.values())]
+        operation, loaded = self.rebuilding, [self.restoring, *(reload.snapshot for reload in self.reloads.values())]
         return snapshot in loaded or (operation is not None and self.rebuilds[operation].snapshot == snapshot)
 
     def is_last_base(self, snapshot: str) -> bool:
-        """Whether the carbons and the other snapshots lack some of its writes.
+        """Whether the write backups and the other snapshots lack some of its writes.
 
         The very last one may go if the archive is in trouble, since that can be the only way out.
         """
-        if self.carbon_bases:
+        if self.write_backup_bases:
             least, one = min(self.least_base, self.newest_current), self.by_id.get(snapshot)
             is_last = one is not None and [number for number in self._current() if number >= least > 0] == [one.number]
             return is_last and (len(self.kept) > 1 or not self.trouble)
@@ -227,29 +231,29 @@ class Snapshots(Struct):
         return bases == [snapshot] and len(self.kept) > 1
 
     def is_made_whole(self, snapshot: str, shard: int) -> bool:
-        """Whether the shard's carbons have every write that this snapshot lacks. "" stands for none."""
+        """Whether the shard's write backups have every write that this snapshot lacks. "" stands for none."""
         one = self.by_id.get(snapshot)
         number = one.number if one and one.is_whole and one.number not in self.rolled_back else 0
-        return shard in self.carbon_bases and number >= max(self.carbon_bases[shard], self.built_on)
+        return shard in self.write_backup_bases and number >= max(self.write_backup_bases[shard], self.built_on)
 
     @property
-    def carbon_names(self) -> tuple[str, str]:
-        """Those under which carbons are sealed to the present key (carbons.py)."""
+    def write_backup_names(self) -> tuple[str, str]:
+        """Those under which write backups are sealed to the present key (write_backups.py)."""
         return self.marker, self.secret
 
-    def counts_carbons_of(self, marker: str) -> bool:
-        return bool(marker) and marker in (*self.carbon_names, *self.carbon_markers)
+    def counts_write_backups_of(self, marker: str) -> bool:
+        return bool(marker) and marker in (*self.write_backup_names, *self.write_backup_markers)
 
-    def _carry_carbons(self) -> None:
+    def _carry_write_backups(self) -> None:
         """Before the archive gets a new marker."""
-        self.carbon_markers = (*self.carbon_markers, *self.carbon_names)[-2 * MOVES_KEPT :]
+        self.write_backup_markers = (*self.write_backup_markers, *self.write_backup_names)[-2 * MOVES_KEPT :]
 
-    def end_carbons(self) -> None:
-        self.carbon_bases, self.carbon_markers, self.built_on = {}, (), 0
+    def end_write_backups(self) -> None:
+        self.write_backup_bases, self.write_backup_markers, self.built_on = {}, (), 0
 
     def is_loading(self, shard: int) -> bool:
         """Whether the shard's replicas are being filled from a snapshot, and so take no role."""
-        return bool(self.restoring) or (shard in self.refills and not self.refills[shard].is_loaded)
+        return bool(self.restoring) or (shard in self.reloads and not self.reloads[shard].is_loaded)
 
     def apply(self, command: c.SnapshotCommand) -> None:
         if isinstance(command, c.ArchiveCommitted):
@@ -273,7 +277,9 @@ class Snapshots(Struct):
                 snapshot.state, snapshot.detail = "failed" if command.failure else "ready", command.failure
                 if snapshot.is_whole:
                     self._fail_through(self.outdated_through, _OUTDATED_REASON)
-                    self.carbons_until = self.carbons_until if snapshot.number < self.carbons_until else 0
+                    self.write_backups_until = (
+                        self.write_backups_until if snapshot.number < self.write_backups_until else 0
+                    )
             case c.SnapshotsDamaged():
                 self._mark(command.losses)
             case c.ArchiveOutdated():
@@ -288,21 +294,21 @@ class Snapshots(Struct):
                 self.archive, self.version = command.archive, command.version
             case c.DeleteSnapshot() if not (self.in_use(command.id) or self.is_last_base(command.id)):
                 self.by_id.pop(command.id, None)
-            case c.CarbonsBegun() if command.marker == (self.marker or self.secret):
-                self.carbon_bases[command.shard] = command.builds_on
-            case c.CarbonsBuildOn() if command.number <= self.newest_whole:
+            case c.WriteBackupsBegun() if command.marker == (self.marker or self.secret):
+                self.write_backup_bases[command.shard] = command.builds_on
+            case c.WriteBackupsBuildOn() if command.number <= self.newest_whole:
                 self.built_on = max(self.built_on, command.number)
-            case c.CarbonKey() if command.secret == self.secret and not self.carbon_key:
-                self.carbon_keys = {command.secret: command.public}
+            case c.WriteBackupKey() if command.secret == self.secret and not self.write_backup_key:
+                self.write_backup_keys = {command.secret: command.public}
             case c.OpenArchive() if not self.marker and command.secret in ("", self.secret):
                 self.marker, self.version, self.unpurged = command.marker, (0, 0), ()
                 self.salvaged_turn = 0
                 self.abandoned = {old: at_ms for old, at_ms in self.abandoned.items() if old not in command.found}
             case c.AbandonArchive() if (command.marker, command.taken) == (self.marker, self.taken) and not self.kept:
                 self._abandon(command.at_ms)
-                if self.carbon_bases:
-                    self.end_carbons()
-            case c.CloseArchive() if command.taken == self.taken and not self.kept and not self.carbon_bases:
+                if self.write_backup_bases:
+                    self.end_write_backups()
+            case c.CloseArchive() if command.taken == self.taken and not self.kept and not self.write_backup_bases:
                 self.marker, self.unpurged = "", ()
             case c.ArchiveTrouble():
                 self.trouble = command.reason
@@ -375,10 +381,10 @@ class Snapshots(Struct):
         elif move.abandon:
             if not command.marker:
                 self._fail_through(self.taken, "its place was abandoned")
-                if self.marker and self.carbon_bases:
-                    self.end_carbons()
-            elif self.carbon_bases:
-                self._carry_carbons()
+                if self.marker and self.write_backup_bases:
+                    self.end_write_backups()
+            elif self.write_backup_bases:
+                self._carry_write_backups()
             if command.leaves_versions:
                 self.abandoned[command.id] = move.at_ms
             self._abandon(move.at_ms)
@@ -432,18 +438,18 @@ class Snapshots(Struct):
             if self.is_frozen:
                 self.abandoned[name] = move.at_ms
             move.stage, move.failure = "ended", "the cluster was lost"
-        if command.keeps_carbons:
-            self._carry_carbons()
+        if command.keeps_write_backups:
+            self._carry_write_backups()
         else:
-            self.end_carbons()
-        self.carbons_until = self.taken + 1 if command.keeps_carbons else 0
+            self.end_write_backups()
+        self.write_backups_until = self.taken + 1 if command.keeps_write_backups else 0
         if command.abandons_ms:
             self._abandon(command.abandons_ms)
         self.inherited = tuple(self.abandoned)
         self._leave(_places_in(settings, PLACE_KEYS), self.abandoned)  # the restore may have been given copies
         self.marker, self.trouble, self.is_drill = command.marker, "", self.is_drill or command.drill
         self.salvaged_turn, self.is_word_void = 0, False
-        self.restored_at, self.restoring, self.refills, self.given_up = position, command.snapshot, {}, {}
+        self.restored_at, self.restoring, self.reloads, self.given_up = position, command.snapshot, {}, {}
 
 
 def _places_in(settings: Mapping[str, object], names: Iterable[str]) -> dict[str, str]:

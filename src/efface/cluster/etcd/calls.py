@@ -1,6 +1,6 @@
 """The calls that a supervisor answers: from its own node's processes, and from other supervisors."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from efface.base.config.settings import Member
 from efface.base.era import Era
@@ -29,7 +29,7 @@ class Bar(Call[bool]):
 
     own_node_only = True
 
-    withdrawn: dict[str, bytes]  # as in the roll
+    withdrawn: dict[str, bytes]  # as in the allow list
 
 
 class LacksVote(Call[bool]):
@@ -64,18 +64,20 @@ class DiskRecovered(Call[None]):
     own_node_only = True
 
 
-class Stamps(Struct, array_like=True):
-    """What a node passes on: its own stamp, the control nodes' stamps, and who those are."""
+class RollbackCounters(Struct, array_like=True):
+    """What a node passes on: its own rollback counter, the control nodes' counters, and who those are."""
 
     node: str
-    stamps: dict[str, int]
+    rollback_counters: dict[str, int] = field(name="stamps")
     control: ControlSet
 
 
-class SwapStamps(Call[Stamps]):
-    """Sent to every other control node after each rise of the stamp."""
+class SwapRollbackCounters(Call[RollbackCounters]):
+    """Sent to every other control node after each rise of the rollback counter."""
 
-    mine: Stamps
+    wire_name = "SwapStamps"
+
+    mine: RollbackCounters
 
     def may_come_from(self, node: str) -> bool:
         return node == self.mine.node
@@ -84,7 +86,7 @@ class SwapStamps(Call[Stamps]):
 class Recollection(Struct, array_like=True):
     """What a peer remembers of a node."""
 
-    stamp: int  # the highest that it has heard; 0 for none
+    rollback_counter: int = field(name="stamp")  # the highest that it has heard; 0 for none
     stayed_up: bool  # it has been running ever since it heard that from the node itself
     forgot: bool  # its own disk is empty or old
     control: ControlSet
@@ -100,8 +102,9 @@ class Standing(Struct, array_like=True):
     """On what grounds the node runs on this disk, if not on the word of enough peers."""
 
     unvouched: bool = False  # a bare majority found nothing against it, and a node that is away may know better
-    stamp: int = 0  # that the disk came with
-    lost_stamp: int = 0  # if it is old: the highest that anyone has heard from the disk whose place it has taken
+    rollback_counter: int = field(name="stamp", default=0)  # that the disk came with
+    # If it is old: the highest that anyone has heard from the disk whose place it has taken.
+    lost_counter: int = field(name="lost_stamp", default=0)
     was_trusted: bool = False  # as in the notes
 
 
@@ -116,9 +119,9 @@ class BootWitnessed(Call[None]):
 
 
 class ShowBundle(Call[dict[str, int]]):
-    """Says what a look at the recovery bundle showed. The reply is the stamps that the bundle should get."""
+    """Says what a look at the recovery bundle showed. The reply is the rollback counters that the bundle should get."""
 
     own_node_only = True
 
     moved_to: str  # empty while it is where the node's file says
-    stamp: int  # of this node
+    rollback_counter: int = field(name="stamp")  # of this node

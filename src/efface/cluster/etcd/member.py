@@ -13,15 +13,15 @@ from collections.abc import Mapping
 from efface.base.config import pki
 from efface.base.config.settings import NodeConfig
 from efface.base.errors import Unavailable
-from efface.base.net.roll import Roll
+from efface.base.net.allow_list import AllowList
 from efface.base.net.rpc import Network
 from efface.cluster.etcd.binary import Binary
 from efface.cluster.etcd.calls import Bar, ControlSet, FoundEra, InterimVoters, LacksVote, SetControl
 from efface.cluster.etcd.gateway import Gateway
 from efface.cluster.etcd.notes import Notebook, Seat, read_notes
 from efface.cluster.etcd.process import Ending, Folder, Running, bar_withdrawn, diagnose, run_etcd
+from efface.cluster.etcd.rollback_counters import RollbackDetector
 from efface.cluster.etcd.roster import Registrar, Roster, client_url, peer_url
-from efface.cluster.etcd.stamps import Stamper
 from efface.cluster.etcd.upkeep import Upkeep
 from efface.cluster.etcd.version import Program
 
@@ -55,7 +55,7 @@ class EtcdMember:
         self._loop = asyncio.get_running_loop()
         self._notebook = Notebook(config)
         self._notes = self._notebook.notes
-        self._stamper = Stamper(config, net, self._notebook)
+        self._rollback_detector = RollbackDetector(config, net, self._notebook)
         self._folder = Folder(config)
         self._program = Program(config)
         self._crashes: collections.deque[float] = collections.deque(maxlen=CRASHES_TO_GIVE_UP)
@@ -67,7 +67,7 @@ class EtcdMember:
         self._etcd: Running | None = None
         self._binary: Binary | None = None
         self._registrar: Registrar | None = None
-        self._to_bar = Roll()
+        self._to_bar = AllowList()
         self._restart: tuple[float, set[str]] = 0.0, set()  # when it should be over, and the voters before it
         net.handle(Bar, self._on_bar)
         net.handle(LacksVote, lambda _: self._lacks_vote())
@@ -87,7 +87,7 @@ class EtcdMember:
 
     @property
     def disk_is_current(self) -> bool:
-        return self._notes.stamp > 0 and not self._notes.is_old
+        return self._notes.rollback_counter > 0 and not self._notes.is_old
 
     async def check_disk(self) -> bool:
         """False for an old or emptied disk. Waits for peers if it needs them.
@@ -97,18 +97,18 @@ class EtcdMember:
         """
         if self._is_wanted() and not self._config.settings.etcd_endpoints:
             await self._find_binary()  # a node that cannot run etcd should say so before it waits for anyone
-        self._is_held = not await self._stamper.check_disk(to_the_end=False)
+        self._is_held = not await self._rollback_detector.check_disk(to_the_end=False)
         self._era = read_notes(self._config).control.era  # as the others read it: a newer one may have come since
         return self.disk_is_current
 
     async def run(self) -> None:
         """Runs until cancelled, and then stops etcd. After DiskWentBack or EraEnded the node must start again."""
-        if self._notes.stamp == 0:
+        if self._notes.rollback_counter == 0:
             raise RuntimeError("check_disk must come before run")
         if self._is_held:
             await self._await_verdict()
         gateway = Gateway(pki.peer_context(self._config.folder, server=False))
-        tasks = [asyncio.create_task(self._stamper.run()), asyncio.create_task(self._await_next_era())]
+        tasks = [asyncio.create_task(self._rollback_detector.run()), asyncio.create_task(self._await_next_era())]
         if not self._config.settings.etcd_endpoints:
             upkeep = Upkeep(gateway, self._config.cluster_id + self._era.suffix)
             self._registrar = Registrar(gateway)
@@ -116,7 +116,7 @@ class EtcdMember:
         try:
             ended, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         finally:
-            for task in reversed(tasks):  # etcd first, so that the last stamp follows its last write
+            for task in reversed(tasks):  # etcd first, so that the last rollback counter follows its last write
                 task.cancel()
                 await asyncio.wait([task])
             self._registrar = None
@@ -128,8 +128,8 @@ class EtcdMember:
         raise EraEnded
 
     async def _await_verdict(self) -> None:
-        """The stamp stands still meanwhile, or it might overtake the one by which a peer knows the disk to be old."""
-        judging = asyncio.create_task(self._stamper.check_disk(to_the_end=True))
+        """The counter stands still meanwhile, or it might overtake the one by which a peer knows the disk to be old."""
+        judging = asyncio.create_task(self._rollback_detector.check_disk(to_the_end=True))
         try:
             while not (judging.done() or self._is_era_over()):
                 await asyncio.wait([judging], timeout=BUSY_STEP_S)
@@ -160,13 +160,13 @@ class EtcdMember:
         await self._folder.wipe()
         self._notes.seat = Seat.NONE
         if self._to_found:
-            self._stamper.adopt(self._to_found)
+            self._rollback_detector.adopt(self._to_found)
             if self._notes.control is self._to_found:
                 self._notes.seat = Seat.FOUNDING
         await self._notebook.save()
 
     def _on_set_control(self, call: SetControl) -> bool:
-        self._stamper.adopt(ControlSet(call.members, call.position, self._era))
+        self._rollback_detector.adopt(ControlSet(call.members, call.position, self._era))
         over_at, before = self._restart
         voters = self._voters or (before if self._loop.time() < over_at else set())
         return bool(self._config.settings.etcd_endpoints) or voters == set(map(peer_url, call.members))
@@ -178,12 +178,12 @@ class EtcdMember:
         return [] if voters == self._wanted() else sorted(voters)
 
     def _on_bar(self, call: Bar) -> bool:
-        self._to_bar = Roll(withdrawn=call.withdrawn)
+        self._to_bar = AllowList(withdrawn=call.withdrawn)
         is_back = self._etcd is not None and self._bars_all(self._etcd.barred) and bool(self._voters)
         return bool(self._config.settings.etcd_endpoints) or is_back
 
-    def _bars_all(self, roll: Roll) -> bool:
-        return roll.including(self._to_bar) == roll
+    def _bars_all(self, allow_list: AllowList) -> bool:
+        return allow_list.including(self._to_bar) == allow_list
 
     async def _is_to_restart(self, etcd: Running) -> bool:
         """Only if the next process would start, and would bar all that it should."""

@@ -1,4 +1,4 @@
-"""What a supervisor keeps across restarts: its notes on disk, and a copy of its stamp in memory.
+"""What a supervisor keeps across restarts: its notes on disk, and a copy of its rollback counter in memory.
 
 The notes are written in place, into two slots in turn. So a write needs no free space, and a torn one leaves the
 previous notes whole. They lie beside etcd's folder, so that neither is copied or lost without the other.
@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 
 from efface.base.config.files import sync_folder, write_file
 from efface.base.config.settings import ConfigError, Member, NodeConfig
@@ -22,10 +22,10 @@ from efface.cluster.etcd.calls import ControlSet
 
 FORMAT = 1
 NOTES_FILE = "etcd/notes"
-SLOT_BYTES = 1 << 17  # room for the stamps of several thousand nodes
+SLOT_BYTES = 1 << 17  # room for the rollback counters of several thousand nodes
 MEMORY_FOLDER = Path("/dev/shm")
 _SLOT_HEAD = struct.Struct(">II")  # checksum and length of what follows: the format byte, then the notes
-_MEMORY = struct.Struct(">BQ")  # format, stamp
+_MEMORY = struct.Struct(">BQ")  # format, rollback counter
 
 
 class Seat(enum.Enum):
@@ -39,15 +39,16 @@ class Seat(enum.Enum):
 class Notes(Struct):
     control: ControlSet
     serial: int = 0  # counts writes
-    stamp: int = 0  # 0: an empty disk
+    rollback_counter: int = field(name="stamp", default=0)  # 0: an empty disk
     is_old: bool = False  # found old, and the log does not know yet
     seat: Seat = Seat.NONE
-    heard: dict[str, int] = {}  # other nodes' stamps
+    heard: dict[str, int] = {}  # other nodes' rollback counters
     former: list[Member] = []  # the latest to leave the control set, which may run etcd until their successors do
     unvouched: bool = False  # it started with a bare majority, and the log does not know yet
     bundle_moved_to: str = ""
-    found_stamp: int = 0  # that the disk came with. While it is old, this and the next stay as they are
-    lost_stamp: int = 0  # the highest that was shown against it
+    # The one that the disk came with. While it is old, this and the next stay as they are.
+    found_counter: int = field(name="found_stamp", default=0)
+    lost_counter: int = field(name="lost_stamp", default=0)  # the highest that was shown against it
     was_trusted: bool = False  # an earlier release took it on the operator's word, and the log does not know yet
 
 
@@ -89,31 +90,37 @@ class Notebook:
         self._turn = asyncio.Lock()
         self._writer = ThreadPoolExecutor(1, "notes")  # keeps writes in order even when a caller is cancelled
 
-    async def save(self, stamp: int = 0) -> None:
-        """Makes the notes durable, or raises OSError. A higher `stamp` is shown to nobody until it is on disk."""
+    async def save(self, rollback_counter: int = 0) -> None:
+        """Makes the notes durable, or raises OSError.
+
+        A higher `rollback_counter` is shown to nobody until it is on disk.
+        """
         async with self._turn:
             notes = self.notes
-            draft = msgspec.structs.replace(notes, serial=notes.serial + 1, stamp=max(stamp, notes.stamp))
+            draft = msgspec.structs.replace(
+                notes, serial=notes.serial + 1, rollback_counter=max(rollback_counter, notes.rollback_counter)
+            )
             body = bytes([FORMAT]) + msgspec.msgpack.encode(draft)
             await asyncio.get_running_loop().run_in_executor(self._writer, self._write, draft.serial, body)
-            notes.serial, notes.stamp = draft.serial, draft.stamp
-            if stamp and not notes.is_old:  # or the right disk, when it is put back, would look older than this one
+            notes.serial, notes.rollback_counter = draft.serial, draft.rollback_counter
+            # Otherwise the right disk, when it is put back, would look older than this one.
+            if rollback_counter and not notes.is_old:
                 self._copy_to_memory()
 
-    def stamp_in_memory(self) -> int | None:
+    def counter_in_memory(self) -> int | None:
         try:
             with open(self._memory_path, "rb", opener=_open_own) as file:
-                found, stamp = _MEMORY.unpack(file.read())
+                found, rollback_counter = _MEMORY.unpack(file.read())
         except (OSError, struct.error):
             return None
-        return int(stamp) if found == FORMAT else None
+        return int(rollback_counter) if found == FORMAT else None
 
     def _copy_to_memory(self) -> None:
         # Without the copy a restart is slower, because it asks its peers, but no less safe.
         with contextlib.suppress(OSError):
             fd = _open_own(self._memory_path, os.O_WRONLY | os.O_CREAT)
             try:
-                os.write(fd, _MEMORY.pack(FORMAT, self.notes.stamp))
+                os.write(fd, _MEMORY.pack(FORMAT, self.notes.rollback_counter))
             finally:
                 os.close(fd)
 

@@ -20,7 +20,7 @@ from efface.base.config import pki
 from efface.base.config.files import write_file
 from efface.base.config.settings import NodeConfig
 from efface.base.era import Era
-from efface.base.net.roll import Roll, read_roll
+from efface.base.net.allow_list import AllowList, read_allow_list
 from efface.cluster.etcd.binary import Binary, plain_environment
 from efface.cluster.etcd.roster import client_url, peer_url
 
@@ -88,7 +88,7 @@ class Folder:
 
 
 class Running:
-    def __init__(self, process: subprocess.Popen[bytes], barred: Roll) -> None:
+    def __init__(self, process: subprocess.Popen[bytes], barred: AllowList) -> None:
         self.pid = process.pid
         self.barred = barred  # its withdrawn nodes have never been connected to this process
         self.output = ""
@@ -108,13 +108,15 @@ class Running:
         return await asyncio.to_thread(process.wait)
 
 
-def bar_withdrawn(config: NodeConfig) -> Roll:
-    """Shuts the nodes that the stored roll has withdrawn out of etcd, which reads this list for each connection."""
+def bar_withdrawn(config: NodeConfig) -> AllowList:
+    """Shuts the nodes that the stored allow list has withdrawn out of etcd, which reads this list
+    for each connection.
+    """
     with _barring:
         _barred_path(config).parent.mkdir(mode=0o700, exist_ok=True)
-        roll = read_roll(config.data)
-        write_file(_barred_path(config), pki.revocation_list(config.folder, roll.withdrawn))
-    return roll
+        allow_list = read_allow_list(config.data)
+        write_file(_barred_path(config), pki.revocation_list(config.folder, allow_list.withdrawn))
+    return allow_list
 
 
 def _barred_path(config: NodeConfig) -> Path:
@@ -129,7 +131,7 @@ async def run_etcd(
     try:
         barred = await asyncio.to_thread(bar_withdrawn, config)
     except OSError:
-        barred = Roll()
+        barred = AllowList()
         if not _barred_path(config).exists():  # a full disk leaves the list as it was
             raise
     flags = [f"--{flag}={value}" for flag, value in _flags(binary, config, peers, founding, era).items()]

@@ -1,6 +1,6 @@
-"""Whether a disk is current, from its stamp, the copy in memory, and what peers and the recovery bundle remember.
+"""Whether a disk is current, from its rollback counter, the copy in memory, and what peers and the bundle remember.
 
-A stamp reaches the disk before anyone else sees it. So a higher stamp anywhere proves that the disk went back,
+A counter reaches the disk before anyone else sees it. So a higher counter anywhere proves that the disk went back,
 and a power cut alone can never make it look so.
 """
 
@@ -9,7 +9,8 @@ from collections.abc import Collection
 
 from efface.cluster.etcd.calls import Recollection
 
-UNHEARD_STAMPS_MAX = 10  # a peer that missed more of the disk's last stamps was out of touch, and cannot vouch for it
+# A peer that missed more of the disk's last counters was out of touch, and cannot vouch for it.
+UNHEARD_COUNTERS_MAX = 10
 
 
 class Verdict(enum.Enum):
@@ -41,9 +42,10 @@ def judge(
 ) -> Verdict:
     """For when `judge_alone` is undecided. `answers` come from the others among the `control` control nodes.
 
-    `bundled` is the node's stamp in the recovery bundle, or None if the nodes share none or it cannot be read.
+    `bundled` is the node's rollback counter in the recovery bundle, or None if the nodes share none or it cannot be
+    read.
     """
-    if any(answer.stamp > disk for answer in answers) or (bundled or 0) > disk or (had_data and not disk):
+    if any(answer.rollback_counter > disk for answer in answers) or (bundled or 0) > disk or (had_data and not disk):
         return Verdict.OLD
     everyone_answered = len(answers) >= control - is_control
     # Whatever the node did, it did with a majority of the control nodes. This many others meet every such majority.
@@ -54,7 +56,7 @@ def judge(
         is_first = everyone_answered or (memory is None and len(answers) >= enough)
         return Verdict.FIRST_START if is_first else Verdict.UNDECIDED
 
-    vouched = any(answer.stayed_up and answer.stamp >= disk - UNHEARD_STAMPS_MAX for answer in answers)
+    vouched = any(answer.stayed_up and answer.rollback_counter >= disk - UNHEARD_COUNTERS_MAX for answer in answers)
     remembering = sum(not answer.forgot for answer in answers)
     if vouched or everyone_answered or remembering >= enough:
         return Verdict.CURRENT

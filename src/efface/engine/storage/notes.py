@@ -19,9 +19,9 @@ from efface.engine.lineage.sources import by_ref
 from efface.engine.lineage.tracing import Tracing
 from efface.engine.storage import layout
 from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.digest_sets import Runs, ShortHashes, among
 from efface.engine.storage.errors import Corrupt
 from efface.engine.storage.frames import unpack_frame
-from efface.engine.storage.sieves import Runs, ShortHashes, among
 
 Rows = NDArray[np.int64]  # ranges as (start, end), or frames as (slot, slot count, offset, length)
 

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from efface.engine.heads import KEY, Keys
-from efface.engine.storage import layout, sieves
+from efface.engine.storage import digest_sets, layout
 from efface.engine.storage.cipher import Cipher
 from efface.engine.storage.layout import SLOT_FIELDS
 
@@ -23,19 +23,19 @@ class SlotTable:
         self._naming = naming = np.frombuffer(layout.opened(slots.take(places).tobytes(), cipher), SLOT_FIELDS)
         # A slot of further subjects has one where a head has its key, so the two are searched alike.
         self._digests = naming.view(KEY).reshape(-1, layout.DIGESTS_A_SLOT)[:, :2].ravel()
-        self._hashes = sieves.hashes_of(self._digests)
+        self._hashes = digest_sets.hashes_of(self._digests)
         self._begins = naming["kind"] != layout.MORE_SUBJECTS
         firsts = self._begins.nonzero()[0]
         self.firsts, self.heads = places.take(firsts), naming.take(firsts)  # each item's first slot: its place, and it
         self.keys, self.key_hashes = self._digests.take(2 * firsts), self._hashes.take(2 * firsts)
-        self.short_hashes = sieves.ordered(self._hashes)
+        self.short_hashes = digest_sets.ordered(self._hashes)
         self.readable = int(np.count_nonzero(~naming["flags"] & layout.SEALED)) if cipher.digests else 0
         if shredded.tobytes() != layout.SHREDDED_SLOT * len(shredded):  # so are those that were not shredded whole
             self.readable += sum(slot.tobytes() != layout.SHREDDED_SLOT for slot in shredded)
 
-    def covered(self, tombstones: sieves.Tombstones) -> list[int]:
+    def covered(self, tombstones: digest_sets.Tombstones) -> list[int]:
         """The places, among the heads, of the items that a tombstone covers and that are more than a stub."""
-        if not sieves.meet(tombstones.short_hashes, self.short_hashes):
+        if not digest_sets.meet(tombstones.short_hashes, self.short_hashes):
             return []
         owners, is_exposed = self._owners()
         hits = tombstones.places_in(self._digests, self._hashes, is_exposed.repeat(2))

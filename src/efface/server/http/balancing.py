@@ -86,7 +86,7 @@ class Inbox(NamedTuple):
 class Siblings(NamedTuple):
     """What the serving processes of a node share, and which of them this is."""
 
-    board: SharedCounters
+    counters: SharedCounters
     slot: int
     inboxes: Sequence[Inbox]
 
@@ -156,15 +156,15 @@ def _mean_busy(loads: Sequence[ServerLoad]) -> float:
     return sum(load.busy for load in loads) / len(loads)
 
 
-def sibling_has_room(board: SharedCounters, slot: int) -> bool:
-    others = (load for other, load in enumerate(board.loads()) if other != slot)
+def sibling_has_room(counters: SharedCounters, slot: int) -> bool:
+    others = (load for other, load in enumerate(counters.loads()) if other != slot)
     return any(load.busy < FILL and 0 < load.at_s > now_s() - SILENT_S for load in others)
 
 
 class Balancer:
     def __init__(self, siblings: Siblings, connections: Collection[Movable], moves: int) -> None:
         """`moves` are the most connections that it gives up at one look, unless it is too full."""
-        self._board, self._slot, self._inboxes = _, slot, inboxes = siblings
+        self._counters, self._slot, self._inboxes = _, slot, inboxes = siblings
         self._connections, self._moves = connections, moves
         self._decider = Width(len(inboxes)) if slot == 0 else None
         self._width = len(inboxes)
@@ -180,7 +180,7 @@ class Balancer:
 
     def close(self) -> None:
         asyncio.get_running_loop().remove_reader(self._inboxes[self._slot].reader.fileno())
-        self._board.set_load(self._slot, ServerLoad(0.0))
+        self._counters.set_load(self._slot, ServerLoad(0.0))
 
     def count(self, at_s: float, requests: int) -> None:
         """A process that has all the searches does not wait for its next look, if they have surged past its means.
@@ -196,13 +196,13 @@ class Balancer:
                 self.look(1.0, count / passed_s, is_glimpse=True)
 
     def look(self, busy: float, searches_per_s: float, searching: float = 0.0, is_glimpse: bool = False) -> None:
-        self._board.set_load(self._slot, ServerLoad(busy, round(searches_per_s), now := now_s(), searching))
+        self._counters.set_load(self._slot, ServerLoad(busy, round(searches_per_s), now := now_s(), searching))
         if not (self._decider or searches_per_s) and busy < IDLE:  # most processes are idle, most of the time
             self._is_outdated, self._has_given = True, False
             return
-        loads, before = self._board.loads(), self._board.width() if self._is_outdated else self._width
+        loads, before = self._counters.loads(), self._counters.width() if self._is_outdated else self._width
         if self._decider:
-            self._board.set_width(self._decider.look(loads, is_glimpse))
+            self._counters.set_width(self._decider.look(loads, is_glimpse))
             self._surge_per_s = searches_per_s / min(max(busy, OVERHEAD), 0.5) if len(loads) > 1 else math.inf
         width = self._survey(loads, now)
         leaving: list[Movable] = []
@@ -224,14 +224,14 @@ class Balancer:
 
     def _survey(self, loads: Sequence[ServerLoad], now: float) -> int:
         heard = [now - load.at_s < SILENT_S for load in loads]
-        self._width, self._is_outdated = self._board.width() if heard[0] else len(loads), False
+        self._width, self._is_outdated = self._counters.width() if heard[0] else len(loads), False
         self._room = {slot: max(0.05, 1 - loads[slot].busy) ** 2 for slot in range(self._width) if heard[slot]}
         return self._width
 
     def passes_on(self, client: socket.socket) -> bool:
         """Whether another process has taken this new connection, which could not move later."""
         if self._is_outdated:
-            self._survey(self._board.loads(), now_s())
+            self._survey(self._counters.loads(), now_s())
         return self._width < len(self._inboxes) and self.hand_over(client)
 
     def hand_over(self, client: socket.socket, stream: bytes | None = None) -> bool:

@@ -90,7 +90,7 @@ class Blocked:
                     self._hasten((tenant, build))
 
     async def _unembedded(self, shard: int, tenant: bytes, records: list[bytes]) -> list[bytes]:
-        waiting = await ask_primary(self._primary.follower, shard, calls.StillUnembedded, tenant, records)
+        waiting = await ask_primary(self._primary.control, shard, calls.StillUnembedded, tenant, records)
         self._silent.discard(shard)
         return waiting
 

@@ -83,7 +83,7 @@ async def _sweep_and_save(primary: Primary, tenant: bytes, records: list[bytes])
     if withdrawn := await _sweep(primary, tenant, records):
         await deleting.delete_parentless(primary, tenant, withdrawn)
     await primary.committed()
-    await primary.facts.save_facts()
+    await primary.recovery_records.save_recovery_records()
 
 
 async def _sweep(primary: Primary, tenant: bytes, records: list[bytes]) -> list[bytes]:
@@ -142,7 +142,7 @@ async def _tell(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
     await primary.committed()
     others = citers(primary.state.tenants[tenant], list(versions))
     others.pop(primary.replica.number, None)
-    await ask_each(others, lambda shard, keys: ask_primary(primary.follower, shard, NoteCascades, tenant, keys))
+    await ask_each(others, lambda shard, keys: ask_primary(primary.control, shard, NoteCascades, tenant, keys))
     await _clear(primary, tenant, versions, is_untold=False)
     await primary.committed()
 

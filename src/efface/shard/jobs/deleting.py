@@ -13,9 +13,9 @@ from efface.base.job_states import Job, State, with_job
 from efface.base.tasks import paced
 from efface.engine.door import last_stub
 from efface.engine.slice import Slice
-from efface.shard.facts.items import facts_of
 from efface.shard.jobs import changes, states
 from efface.shard.jobs.fates import Fate, Fates
+from efface.shard.recovery.items import recovery_records_of
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.remote_parents import RemoteParents
 from efface.shard.writes.citing import next_sources
@@ -27,7 +27,7 @@ ARTIFACTS_A_STEP = 8
 def delete(primary: Primary, slice_: Slice, artifact: bytes) -> Item:
     """Returns its stub, which keeps its version and fences late posts."""
     stub = changes.store(primary, slice_, deletion_of(primary, slice_, artifact))[-1]
-    primary.facts.note(slice_.tenant, facts_of(stub, slice_.catalog))
+    primary.recovery_records.note(slice_.tenant, recovery_records_of(stub, slice_.catalog))
     return stub
 
 
@@ -42,8 +42,8 @@ def vacated(slice_: Slice, artifact: Item) -> list[Item]:
     """As `deletion_of`, but its children keep it as a parent."""
     outline = Item(replace(artifact.head, chunks=0), outline_of(body_of(artifact)))
     job = Job(State.BUILD_ASIDE if artifact_detail(body_of(artifact).detail).recipe else State.NONE)
-    vacant = with_job(with_detail(outline, is_vacant=True), job)
-    return [*states.children_to_refresh(slice_, artifact.head.key, is_posted=False), vacant]
+    placeholder = with_job(with_detail(outline, is_placeholder=True), job)
+    return [*states.children_to_refresh(slice_, artifact.head.key, is_posted=False), placeholder]
 
 
 def remove_if_lost(primary: Primary, slice_: Slice, fates: Fates) -> bool:

@@ -77,9 +77,9 @@ class Fates:
         is_erased = catalog.is_dead(head) or bool(self.records[Fate.ERASED])
         parents = list(filter(None, (catalog.heads.get(key) for key, _ in detail.artifacts)))
         staying = [parent.key for parent in parents if catalog.has_future(parent.key)]
-        has_inputs = bool(self.kept_records()) or not all(map(catalog.vacant.__contains__, staying))
+        has_inputs = bool(self.kept_records()) or not all(map(catalog.placeholders.__contains__, staying))
         if not is_erased and (
-            detail.superseded_at and detail.is_vacant if has_inputs else detail.superseded_at or staying
+            detail.superseded_at and detail.is_placeholder if has_inputs else detail.superseded_at or staying
         ):
             return Fate.AWAITED
         if has_inputs or staying:

@@ -53,7 +53,7 @@ async def from_parents(primary: Primary, tenant: bytes, draft: calls.ArtifactDra
     shares, packed = by_shard(primary.state.tenants[tenant], draft.records), b"".join(sorted(wanted))
     parts = await ask_each(
         {shard: keys for shard, keys in shares.items() if keys},
-        lambda shard, keys: ask_primary(primary.follower, shard, ReadSharedMeta, tenant, keys, packed),
+        lambda shard, keys: ask_primary(primary.control, shard, ReadSharedMeta, tenant, keys, packed),
     )
     parts.append(await _shared(primary, tenant, dict(draft.artifacts), wanted))
     return _common(part for part in parts if part is not None)

@@ -99,7 +99,7 @@ async def _post(primary: Primary, tenant: bytes, shard: int, groups: Groups, see
         if (alive := [head.key for head in group if readable(head.key)])
     ]:
         fields = tenant, seen, calls.Earlier(), drafts
-        reply = await ask_primary(primary.follower, shard, calls.WriteArtifacts, *fields, request)
+        reply = await ask_primary(primary.control, shard, calls.WriteArtifacts, *fields, request)
         again, seen = Groups(), reply.seen
         for draft, outcome in zip(drafts, reply.outcomes, strict=True):
             status = outcome and outcome[0]
@@ -122,7 +122,7 @@ async def _by_shard(primary: Primary, tenant: bytes, groups: Groups) -> dict[int
         for name, group in groups.items()
         if all(known.writer_of(head.key) == here for head in group)
     }
-    taken = await ask_primary(primary.follower, first, calls.FindSources, tenant, [*staying]) if staying else []
+    taken = await ask_primary(primary.control, first, calls.FindSources, tenant, [*staying]) if staying else []
     own = {name: groups[name] for key, name in staying.items() if key not in taken}
     return {here: own, first: {name: group for name, group in groups.items() if name not in own}}
 
@@ -172,7 +172,7 @@ async def _groups(primary: Primary, tenant: bytes, records: Iterator[Head]) -> A
 
 async def _summarised(primary: Primary, tenant: bytes, records: list[bytes], only_built: bool) -> set[bytes]:
     async def ask(shard: int, keys: list[bytes]) -> list[bytes]:
-        return await ask_primary(primary.follower, shard, FindSummarised, tenant, keys, only_built)
+        return await ask_primary(primary.control, shard, FindSummarised, tenant, keys, only_built)
 
     return set[bytes]().union(*await ask_each(citers(primary.state.tenants[tenant], records), ask))
 

@@ -79,7 +79,7 @@ async def report(primary: Primary, tenant: bytes, request: str = "") -> Literal[
         await changes.change_all(primary, tenant, records, partial(_reported, versions, retried))
     if slice_ and (reloaded_at := _unchecked_reload(slice_)):
         await _report_all(primary, tenant, request)
-        await changes.change_all(primary, tenant, list(slice_.catalog.vacant), _if_a_parent_is_back)
+        await changes.change_all(primary, tenant, list(slice_.catalog.placeholders), _if_a_parent_is_back)
         raise_watermark(primary, primary.slice(tenant), REFRESHED_KEY, reloaded_at)
     if slice_ and (merged := slice_.catalog.heads.get(MERGED_KEY)) and merged.version:
         await _check_since(primary, tenant, merged.version, request)
@@ -89,15 +89,19 @@ async def report(primary: Primary, tenant: bytes, request: str = "") -> Literal[
     return True
 
 
-def _if_a_parent_is_back(slice_: Slice, vacant: Item) -> Item | None:
-    return states.to_refresh(slice_, vacant) if Fates(slice_, vacant.head.key).of_artifact() is Fate.LIVING else None
+def _if_a_parent_is_back(slice_: Slice, placeholder: Item) -> Item | None:
+    return (
+        states.to_refresh(slice_, placeholder)
+        if Fates(slice_, placeholder.head.key).of_artifact() is Fate.LIVING
+        else None
+    )
 
 
 async def _tell(
     primary: Primary, tenant: bytes, retried: dict[bytes, int], request: str, shard: int, records: list[bytes]
 ) -> None:
     fields = tenant, records, list(filter(retried.__contains__, records)), request
-    await ask_primary(primary.follower, shard, calls.QueueRefresh, *fields)
+    await ask_primary(primary.control, shard, calls.QueueRefresh, *fields)
 
 
 def _unchecked_reload(slice_: Slice) -> int:
@@ -116,7 +120,7 @@ async def _report_all(primary: Primary, tenant: bytes, request: str) -> None:
     async for keys in paced(slice_.catalog.numbered_after(0, summarised_too=True), RECORDS_A_CALL):
         await _describe(primary, tenant, keys)
         if changed := await _rewritten(slice_, keys):
-            await ask_primary(primary.follower, slice_.shard, calls.QueueRefresh, tenant, changed, [], request)
+            await ask_primary(primary.control, slice_.shard, calls.QueueRefresh, tenant, changed, [], request)
 
 
 async def _rewritten(slice_: Slice, records: list[bytes]) -> list[bytes]:

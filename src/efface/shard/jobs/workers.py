@@ -16,7 +16,7 @@ NOTES_AN_ENTRY = 1000
 class Workers:
     def __init__(self, primary: Primary, model_of: Callable[[bytes], str | None]) -> None:
         self._model_of = model_of
-        self._follower, self._tenants, self._began_s = primary.follower, primary.state.tenants, now_s()
+        self._follower, self._tenants, self._began_s = primary.control, primary.state.tenants, now_s()
         self._asked_s: dict[tuple[bytes | None, str, str | None], float] = {}  # by its tenant, recipe and model
         self._unlogged: dict[bytes, int] = {}  # tenants with an embedder, and their `model_at`
         self._inherited = {slice_.tenant for slice_ in primary.replica.slices() if slice_.catalog.waiting.by_key}

@@ -59,7 +59,8 @@ class Admission:
         nbytes = self._commits.uncommitted_bytes
         full = sorted([node for node, room in rooms.items() if not room.fits(nbytes)])
         may_lend = len(full) == 1 and self._state.min_disks == REPLICAS
-        may_lend = may_lend and full[0] not in self._state.shards[self._shard].cramped  # another spare takes its place
+        # Another spare takes its place.
+        may_lend = may_lend and full[0] not in self._state.shards[self._shard].out_of_space
         return [] if may_lend and rooms[full[0]].fits(nbytes, LENT_SHARE) else full
 
     def _refusal(self, what: str, whose: str) -> Refused:

@@ -6,15 +6,15 @@ from efface.base.room import Room, room_on
 from efface.cluster.control.holders import Role
 from efface.shard.replica import Replica
 from efface.shard.replication.commit import Commits
-from efface.shard.replication.follower import Follower
+from efface.shard.replication.peer_stream import PeerStream
 from efface.shard.replication.steering import needed
 
 
 class Members:
     def __init__(self, replica: Replica, commits: Commits, on_synced: Callable[[], None]) -> None:
         self._replica, self._term, self._commits, self._on_synced = replica, replica.shard.term, commits, on_synced
-        self.links: dict[str, Follower] = {}
-        self.awaited: list[Follower] = []  # all but the learners
+        self.links: dict[str, PeerStream] = {}
+        self.awaited: list[PeerStream] = []  # all but the learners
         self.epoch = -1
         self.configured_at = 0  # a position of the log that has the epoch
         self._confirmable_at_epoch = self._link_count = 0
@@ -23,7 +23,7 @@ class Members:
     def match_log(self) -> bool:
         return self._replica.shard.epoch == self.epoch
 
-    def relink(self) -> tuple[list[Follower], list[Follower]]:
+    def relink(self) -> tuple[list[PeerStream], list[PeerStream]]:
         """Takes up the log's epoch. Returns the links that have ended, and the new ones."""
         replica, shard, commits = self._replica, self._replica.shard, self._commits
         self.epoch, self.configured_at = shard.epoch, replica.state.position
@@ -35,7 +35,7 @@ class Members:
         for node in self.others(shard.members):
             if node not in self.links:
                 self._link_count += 1
-                self.links[node] = link = Follower(replica, self._term, self._link_count, node, self._on_synced)
+                self.links[node] = link = PeerStream(replica, self._term, self._link_count, node, self._on_synced)
                 link.synced, link.is_due_a_copy = commits.committed, self.is_due_a_copy(node)
                 for waiting in commits.uncommitted:
                     link.push(*waiting)
@@ -63,7 +63,7 @@ class Members:
     def has_silent_trusted(self) -> bool:
         return any(link.is_silent and link.node in self._replica.shard.trusted for link in self.awaited)
 
-    def keeps_up(self, link: Follower) -> bool:
+    def keeps_up(self, link: PeerStream) -> bool:
         """False for a former learner, until it has the writes that were acknowledged without it and shows them."""
         return link.synced >= self._commits.committed and link.confirmed >= self._confirmable_at_epoch
 
@@ -84,7 +84,7 @@ class Members:
         return self._replica.shard.holder(node).role is Role.JOINING and node not in self.needed()
 
     def is_due_a_copy(self, node: str, spares_to_fill: Container[str] = ()) -> bool:
-        return node not in self._replica.shard.cramped and (node in spares_to_fill or not self.is_spare(node))
+        return node not in self._replica.shard.out_of_space and (node in spares_to_fill or not self.is_spare(node))
 
     def rooms(self) -> dict[str, Room]:
         """On each member's disk, the primary's too."""

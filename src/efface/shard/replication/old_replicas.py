@@ -15,20 +15,22 @@ from efface.base.errors import Unavailable
 from efface.base.items import Head, Kind
 from efface.cluster.control import commands as c
 from efface.engine.slice import Slice
-from efface.shard.facts.sheets import LOOK_S, Sheets
-from efface.shard.regaining import keys_in_steps
+from efface.shard.recovery.recovery_segments import LOOK_S, RecoverySegments
 from efface.shard.replica import Replica
+from efface.shard.restore_subjects import keys_in_steps
 
 log = logging.getLogger(__name__)
 
 COMMITTED_SINCE = 4  # the format of an entry. An earlier release also logged the subjects of writes that then failed
 
 
-async def step_down_if_old(replica: Replica, nodes: list[str], sheets: Sheets | None = None) -> bool:
+async def step_down_if_old(
+    replica: Replica, nodes: list[str], recovery_segments: RecoverySegments | None = None
+) -> bool:
     """Whether it is. The replica has merged all that `nodes` hold, so the log is told that they are all old."""
     if any([await _lacks_a_subject(slice_) for slice_ in replica.slices()]):
         witness = "control log"
-    elif sheets and await _lacks_a_commit(replica, sheets):
+    elif recovery_segments and await _lacks_a_commit(replica, recovery_segments):
         witness = "recovery bundle"
     else:
         return False
@@ -38,7 +40,7 @@ async def step_down_if_old(replica: Replica, nodes: list[str], sheets: Sheets | 
     return True
 
 
-async def _lacks_a_commit(replica: Replica, sheets: Sheets) -> bool:
+async def _lacks_a_commit(replica: Replica, recovery_segments: RecoverySegments) -> bool:
     """A replica that has been compared with all its peers does not wait for a bundle that is away."""
     state, shard = replica.state, replica.shard
     if not state.bundle.shared:
@@ -46,7 +48,7 @@ async def _lacks_a_commit(replica: Replica, sheets: Sheets) -> bool:
     is_vouched_for = len(shard.trusted) > 1 and not shard.awaits_merge
     try:
         async with asyncio.timeout(LOOK_S if is_vouched_for else None):
-            commit = await sheets.last_commit()
+            commit = await recovery_segments.last_commit()
     except (Unavailable, TimeoutError):
         if is_vouched_for:
             return False
@@ -60,7 +62,7 @@ async def _lacks_a_commit(replica: Replica, sheets: Sheets) -> bool:
 
 async def _lacks_a_subject(slice_: Slice) -> bool:
     state, logged = slice_.context.state, slice_.context.door.logged
-    # What was logged before a shard went back is regained (regaining.py), or is lost with its record.
+    # What was logged before a shard went back is regained (restore_subjects.py), or is lost with its record.
     since = max(map(state.losses.went_back_at, state.tenants[slice_.tenant].shards), default=0)
     if (last := state.losses.subjects_logged_at) > since:
         async for keys in keys_in_steps(slice_):

@@ -1,7 +1,7 @@
 """When every replica of a shard is damaged, each tries to become whole by borrowing just the items that it has lost.
 
 One whole replica lets a primary merge them. Without one, a merge could lack records and pass for whole, so the shard is
-lost until it is given up (cluster/control/refills.py).
+lost until it is given up (cluster/control/reloads.py).
 """
 
 from efface.base.items import Item

@@ -9,8 +9,8 @@ from efface.base.tasks import Signal, TaskGroup, attempt, attempt_all, every, to
 from efface.cluster.control import commands as c
 from efface.shard import calls
 from efface.shard.replication import recruiting
-from efface.shard.replication.follower import TICK_S, Follower
-from efface.shard.replication.lookout import Lookout
+from efface.shard.replication.failure_detector import FailureDetector
+from efface.shard.replication.peer_stream import TICK_S, PeerStream
 from efface.shard.replication.primary import Primary, Stage
 from efface.shard.replication.returning import Returning
 from efface.shard.replication.steering import Look, awaited, heirs, steer
@@ -20,9 +20,9 @@ HOME_S = 3.0  # that a primary which has just started waits for the bundle's hom
 
 
 class Reconfiguring:
-    def __init__(self, primary: Primary, lookout: Lookout, returning: Returning) -> None:
+    def __init__(self, primary: Primary, failure_detector: FailureDetector, returning: Returning) -> None:
         self._primary, self._replica, self._members = primary, primary.replica, primary.members
-        self._env, self._state, self._lookout = primary.env, primary.state, lookout
+        self._env, self._state, self._failure_detector = primary.env, primary.state, failure_detector
         self._recruiter = recruiting.Recruiter(primary.replica, returning)
         self._due = Signal()
         self._behind_at, self._ticks_behind = 0, 0  # of one sync of its own, since the others have ended theirs
@@ -50,9 +50,9 @@ class Reconfiguring:
             if link.is_overdue and not link.is_silent:
                 looks.start(self._look_at(link))
 
-    async def _look_at(self, link: Follower) -> None:
+    async def _look_at(self, link: PeerStream) -> None:
         replica = self._replica
-        if await self._lookout.is_down(link.node, replica.number, replica.shard.writers) and link.is_overdue:
+        if await self._failure_detector.is_down(link.node, replica.number, replica.shard.writers) and link.is_overdue:
             link.is_down = True
             self._due.notify()
 
@@ -67,45 +67,49 @@ class Reconfiguring:
         shard, min_disks = replica.shard, self._state.min_disks
         hindered = {*self._silent(), *members.others(notices.slow)}
         sound = [node for node in shard.members if node not in hindered]
-        down = list(filter(self._lookout.was_just_down, shard.holders))
-        available, cramped = await self._recruiter.look(members.needed(), sound, down)
+        down = list(filter(self._failure_detector.was_just_down, shard.holders))
+        available, out_of_space = await self._recruiter.look(members.needed(), sound, down)
         if not self._primary.current or shard.epoch != members.epoch:
             return
         has_all = (k for k in members.awaited if k.reconciled and (k.node in shard.in_sync or members.keeps_up(k)))
         caught_up = [link.node for link in has_all] + self._itself_if_whole()
         late = [link.node for link in members.awaited if not link.is_prompt]
         look = Look(self._silent(), caught_up, available, notices.unfit, notices.slow, members.may_have_more(), late)
-        look = look._replace(cramped=cramped, has_found_room=any(n in sound for n in {*shard.cramped} - {*cramped}))
+        look = look._replace(
+            out_of_space=out_of_space, has_found_room=any(n in sound for n in {*shard.out_of_space} - {*out_of_space})
+        )
         copied = [node for node, link in members.links.items() if link.reconciled]
         look = look._replace(awaited=awaited(self._state, shard, copied) if look.slow else ())
         change = steer(replica.number, shard, me, min_disks, look)
         if heir := self._relief():
             change = steer(replica.number, shard, heir, min_disks, Look(silent=[me]))
         if change:
-            cramped += [node for node in shard.cramped if node not in (*cramped, *change.in_sync, *change.joining)]
-            await replica.follower.propose(replace(change, nbytes=replica.nbytes, cramped=tuple(cramped)))
+            out_of_space += [
+                node for node in shard.out_of_space if node not in (*out_of_space, *change.in_sync, *change.joining)
+            ]
+            await replica.follower.propose(replace(change, nbytes=replica.nbytes, out_of_space=tuple(out_of_space)))
 
     async def _yield_if_home_is_away(self) -> None:
         """A replica that has gone on serving knows what was shown, and needs only a mirror to lead."""
-        replica, carbons = self._replica, self._primary.facts.carbons
+        replica, write_backups = self._replica, self._primary.recovery_records.write_backups
 
         async def serving(node: str) -> str | None:
             call = calls.IsServing(replica.number, self._state.position)
             return node if await self._env.net.call(self._env.store_of(node, replica.number), call, HOME_S) else None
 
-        while carbons.need_binder and self._state.bundle.mirrors.written:
+        while write_backups.need_manifest and self._state.bundle.mirrors.written:
             await asyncio.sleep(HOME_S)
             shard = replica.shard
             heir = next(filter(None, await attempt_all(map(serving, heirs(shard)))), None)
-            if heir and carbons.need_binder and self._primary.current:
+            if heir and write_backups.need_manifest and self._primary.current:
                 roles = shard.in_sync, shard.joining, shard.suspect, shard.learners
                 await attempt(replica.follower.propose(c.Configure(replica.number, shard.epoch, heir, *roles)))
 
     async def _report_merged(self) -> None:
         replica, links = self._replica, self._members.links
         reconciled = [node for node, link in links.items() if link.reconciled] + self._itself_if_whole()
-        cramped = [node for node, link in links.items() if link.awaits_copy and node in replica.shard.cramped]
-        if merged := [node for node in self._members.unmerged() if node in (*reconciled, *cramped)]:
+        out_of_space = [node for node, link in links.items() if link.awaits_copy and node in replica.shard.out_of_space]
+        if merged := [node for node in self._members.unmerged() if node in (*reconciled, *out_of_space)]:
             await self._primary.committed()
             await replica.follower.propose(*(c.Merged(replica.number, self._primary.term, node) for node in merged))
 
@@ -128,7 +132,7 @@ class Reconfiguring:
     def _failing_disks(self) -> list[str]:
         """Members whose reserve has gone too. One in sync is given up only if the shard can then be written."""
         shard, members, rooms = self._replica.shard, self._members, self._members.rooms()
-        spent = [node for node in shard.cramped if node in rooms and rooms[node].spare_bytes <= 0]
+        spent = [node for node in shard.out_of_space if node in rooms and rooms[node].spare_bytes <= 0]
         spent = list(filter(members.is_spare, spent))  # such a spare is of no use once it is down to its reserve
         exhausted = members.others([node for node, room in rooms.items() if room.is_exhausted or node in spent])
         if all(room.spare_bytes > 0 for node, room in rooms.items() if node not in exhausted):

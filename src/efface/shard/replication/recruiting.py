@@ -1,10 +1,10 @@
 """Which nodes a primary could take on as members now, and when a spare among them gets a whole copy.
 
 A spare syncs every new write from the start, so each is on as many disks as ever. The older writes are on the disk
-of the replica that is away, and between them the two have all (cluster/control/regrouping.py). So the copy can wait for
-about as long as a restart takes.
+of the replica that is away, and between them the two have all (cluster/control/merge_partial.py). So the copy can wait
+for about as long as a restart takes.
 
-A node with no room for the copy is taken only for want of others. The log calls it cramped until the copy fits.
+A node with no room for the copy is taken only for want of others. The log marks it as out of space until the copy fits.
 """
 
 import asyncio
@@ -39,26 +39,27 @@ class Recruiter:
     async def look(self, needed: list[str], sound: list[str], down: Collection[str]) -> tuple[list[str], list[str]]:
         """The nodes that could join, the best first, and which of these and of the holders have no room for a copy."""
         replica, shard, min_disks = self._replica, self._replica.shard, self._replica.state.min_disks
-        may_probe = shard.cramped or len(sound) < min_disks or set(needed).difference(shard.members)
+        may_probe = shard.out_of_space or len(sound) < min_disks or set(needed).difference(shard.members)
         nbytes, relieved = replica.nbytes if may_probe else 0, []  # that walks over all its tenants
         if now_s() >= self._next_look_s:
-            relieved, self._next_look_s = [node for node in sound if node in shard.cramped], now_s() + ROOM_LOOK_S
+            relieved, self._next_look_s = [node for node in sound if node in shard.out_of_space], now_s() + ROOM_LOOK_S
         whole_bytes = nbytes if shard.trusted else max(nbytes, shard.nbytes)
         grown = await probed(replica, relieved, whole_bytes) if relieved else []
         staying = [node for node in sound if node in grown or node not in relieved]
         found = await _available(replica, self._returning, needed, staying, down, nbytes)
-        cramped = [node for node in shard.cramped if node not in (*grown, *found)]
-        if nbytes and len({*sound, *found}.difference(cramped)) < min(2, min_disks):  # a holder may use its reserve
-            behind = (node for node in shard.holders if node not in (*shard.members, *found, *cramped, *down))
+        out_of_space = [node for node in shard.out_of_space if node not in (*grown, *found)]
+        # A holder may use its reserve.
+        if nbytes and len({*sound, *found}.difference(out_of_space)) < min(2, min_disks):
+            behind = (node for node in shard.holders if node not in (*shard.members, *found, *out_of_space, *down))
             found += await probed(replica, [node for node in behind if node in needed and _may_join(replica, node)])
         if nbytes and len(sound) + len(found) < min_disks:
-            placed = (node for node in (*shard.holders, *needed) if node not in shard.cramped)
+            placed = (node for node in (*shard.holders, *needed) if node not in shard.out_of_space)
             but = [*down, *found, *placed]
             small = await _available(replica, self._returning, [], sound + found, but, NEW_WRITES_BYTES)
-            found, cramped = found + small, list(dict.fromkeys(cramped + small))
-        if owed := [node for node in cramped if node in needed and node not in (*shard.members, *found, *down)]:
+            found, out_of_space = found + small, list(dict.fromkeys(out_of_space + small))
+        if owed := [node for node in out_of_space if node in needed and node not in (*shard.members, *found, *down)]:
             found += await probed(replica, [n for n in owed if replica.state.usable(n)])  # it may have to be merged
-        return found, cramped
+        return found, out_of_space
 
 
 def _may_join(replica: Replica, node: str) -> bool:
@@ -112,7 +113,7 @@ async def probed(replica: Replica, nodes: list[str], nbytes: int = 0, enough: in
 async def spares_to_fill(replica: Replica, silent: Collection[str]) -> list[str]:
     """As many as the shard lacks, once those are not expected back. Writes wait for a second whole copy."""
     shard, env = replica.shard, replica.env
-    answering = [node for node in shard.writers if node not in (*silent, *shard.cramped)]
+    answering = [node for node in shard.writers if node not in (*silent, *shard.out_of_space)]
     spares = [node for node in answering if node in shard.joining and node not in shard.wanted]
     coming = len(answering) - len(spares)
     if not spares or sum(node in shard.trusted for node in answering) < 2:

@@ -32,7 +32,7 @@ async def skip_if_alone(replica: Replica) -> None:
         if any(await attempt_all(env.net.call(env.store_of(peer, replica.number), call, ASK_S) for peer in peers)):
             alone_since_s = now_s()
         elif not replica.is_compared and (not peers or now_s() >= alone_since_s + ALONE_S):
-            debt = c.Uncompared(replica.number, replica.uncompared)
-            if await attempt(replica.follower.propose(debt)):
+            purge_task = c.Uncompared(replica.number, replica.uncompared)
+            if await attempt(replica.follower.propose(purge_task)):
                 replica.note_compared()
         await asyncio.sleep(PAUSE_S)

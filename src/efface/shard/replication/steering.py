@@ -19,8 +19,8 @@ class Look(NamedTuple):
     slow: Collection[str] = ()  # nor are these, and no write waits for one of them if others will do
     unmerged: Collection[str] = ()  # holders that may have writes which the members lack
     late: Collection[str] = ()  # members that may soon be silent
-    cramped: Collection[str] = ()  # members and available nodes that have room only for new writes
-    has_found_room: bool = False  # a member that the log calls cramped has, so the log must be told
+    out_of_space: Collection[str] = ()  # members and available nodes that have room only for new writes
+    has_found_room: bool = False  # a member that the log marks as out of space has room, so the log must be told
     awaited: Collection[str] = ()  # members for which writes wait though they may be slow
 
 
@@ -69,12 +69,13 @@ def steer(number: int, shard: Shard, me: str, min_disks: int, look: Look) -> Con
         return sum(node not in (*silent, *but) for node in (*trusted, *suspect, *joining)) >= min_disks
 
     joining += [node for node in look.available if node in keeps]
-    for passed_over in (*look.slow, *look.cramped), look.slow, ():  # a cramped or slow spare is better than none
+    # A spare that is slow or out of space is better than none.
+    for passed_over in (*look.slow, *look.out_of_space), look.slow, ():
         for node in look.available:
             if not has_disks(passed_over) and node not in (*joining, *passed_over):
                 joining.append(node)
 
-    for node in look.cramped:
+    for node in look.out_of_space:
         if node in joining and node not in keeps and has_disks([node, *look.slow]):
             joining.remove(node)
 

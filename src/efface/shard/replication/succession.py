@@ -7,8 +7,8 @@ from efface.cluster.control.model import Shard
 from efface.shard import calls
 from efface.shard.replica import Replica
 from efface.shard.replication import recruiting
-from efface.shard.replication.follower import HEARTBEAT_S, SILENT_S, TICK_S
-from efface.shard.replication.lookout import FRESH_S, Lookout
+from efface.shard.replication.failure_detector import FRESH_S, FailureDetector
+from efface.shard.replication.peer_stream import HEARTBEAT_S, SILENT_S, TICK_S
 from efface.shard.replication.steering import Look, heirs, steer
 
 HEIR_DELAY_S = 0.75
@@ -20,23 +20,23 @@ class IsFollowed(calls.ToShard[bool]):
     """Asks a primary whether another member still answers it."""
 
 
-async def stand_by(replica: Replica, lookout: Lookout) -> None:
+async def stand_by(replica: Replica, failure_detector: FailureDetector) -> None:
     """Until the shard's members change, or the replica closes."""
     async with TaskGroup() as group:
-        looking = group.start(_relieve_if_slow(replica)), group.start(_relieve_if_down(replica, lookout))
+        looking = group.start(_relieve_if_slow(replica)), group.start(_relieve_if_down(replica, failure_detector))
         await _relieve_if_silent(replica)
         for task in looking:
             task.cancel()
 
 
-async def _relieve_if_down(replica: Replica, lookout: Lookout) -> None:
+async def _relieve_if_down(replica: Replica, failure_detector: FailureDetector) -> None:
     """Only the first heir looks. The others are its witnesses, and take over from a silent primary in any case."""
     shard = replica.shard
     if replica.env.node in heirs(shard)[:1]:
         await asyncio.sleep(OVERDUE_S)
         while True:
             heard, is_overdue = replica.heard, now_s() >= replica.heard_s + OVERDUE_S
-            is_down = is_overdue and await lookout.is_down(shard.primary, replica.number, shard.writers)
+            is_down = is_overdue and await failure_detector.is_down(shard.primary, replica.number, shard.writers)
             if is_down and replica.heard == heard:
                 await _take_over(replica, shard, is_silent=True)
             await asyncio.sleep(FRESH_S if is_overdue else replica.heard_s + OVERDUE_S - now_s() + 0.001)

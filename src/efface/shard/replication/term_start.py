@@ -16,13 +16,13 @@ from efface.base.errors import Unavailable
 from efface.base.items import Item
 from efface.base.tasks import TaskGroup, insist, paced, to_tick_s, together
 from efface.cluster.control import commands as c
+from efface.cluster.control.merge_partial import have_all_writes
 from efface.cluster.control.model import merged_from
-from efface.cluster.control.regrouping import have_all_writes
 from efface.engine.slice import STEP_ITEMS
 from efface.shard.guarding import guard_all
 from efface.shard.replication import late_merge
-from efface.shard.replication.follower import TICK_S, Follower
 from efface.shard.replication.old_replicas import step_down_if_old
+from efface.shard.replication.peer_stream import TICK_S, PeerStream
 from efface.shard.replication.primary import Primary, Stage
 from efface.shard.replication.reconfiguring import Reconfiguring
 from efface.shard.spread.strays import retired, strays
@@ -35,12 +35,16 @@ Step = Callable[[Primary], Awaitable[None]]
 
 
 class TermStart:
-    def __init__(self, primary: Primary, finish_writes: Step, replay_facts: Step) -> None:
+    def __init__(self, primary: Primary, finish_writes: Step, replay_recovery_records: Step) -> None:
         """`finish_writes` completes those that earlier terms have left half made, before any other is taken.
 
-        `replay_facts` applies what the bundle knows of lost writes, before any replica is trusted again.
+        `replay_recovery_records` applies what the bundle knows of lost writes, before any replica is trusted again.
         """
-        self._primary, self._finish_writes, self._replay_facts = primary, finish_writes, replay_facts
+        self._primary, self._finish_writes, self._replay_recovery_records = (
+            primary,
+            finish_writes,
+            replay_recovery_records,
+        )
         self._replica, self._members, self._commits = primary.replica, primary.members, primary.commits
         self._env, self._state = primary.env, primary.state
 
@@ -81,7 +85,7 @@ class TermStart:
             return
         self._enter(Stage.WHOLE)
         await self._until(lambda: replica.is_compared)
-        check_files = partial(step_down_if_old, replica, [self._env.node], primary.facts.sheets)
+        check_files = partial(step_down_if_old, replica, [self._env.node], primary.recovery_records.recovery_segments)
         if has_unchecked_files and await insist(check_files):
             return
         self._enter(Stage.CHECKED)
@@ -100,12 +104,13 @@ class TermStart:
     async def _merge_all(self) -> bool:
         """If no replica is trusted, each may have lost something else. False if the primary has stepped down."""
         primary, replica, links, commits = self._primary, self._replica, self._members.links, self._commits
-        replica.is_caught_up &= not primary.facts.carbons.are_needed  # it may be trusted before they are saved
+        # It may be trusted before they are saved.
+        replica.is_caught_up &= not primary.recovery_records.write_backups.are_needed
         await self._until(lambda: all(node in links and links[node].merged for node in self._to_merge()))
         while await insist(self._merge_again):
             pass
         await insist(self._retire_strays)
-        await insist(partial(self._replay_facts, primary))
+        await insist(partial(self._replay_recovery_records, primary))
         await self._until(lambda: commits.synced >= commits.ticket)
         if await insist(partial(step_down_if_old, replica, [self._env.node, *self._to_merge()])):
             return False
@@ -159,8 +164,8 @@ class TermStart:
     async def _until_trusted_have_all(self, but_silent: bool = False) -> bool:
         """Then no record that is here now can be lost, whichever of them leads next, or if all their disks go.
 
-        No carbon is saved while a silent one holds up the commits. So a spare that is to replace it waits for none.
-        Returns whether the bundle has all the carbons.
+        No write backup is saved while a silent one holds up the commits. So a spare that is to replace it waits for
+        none. Returns whether the bundle has all the write backups.
         """
         primary, members = self._primary, self._members
         ticket, held = self._commits.ticket, self._commits.last_held
@@ -174,16 +179,16 @@ class TermStart:
             or not members.match_log
             or self._commits.synced < ticket
             or any(map(lacks, members.others(self._replica.shard.trusted)))
-            or (primary.lacks_carbon(held) and not (but_silent and members.has_silent_trusted))
+            or (primary.lacks_write_backup(held) and not (but_silent and members.has_silent_trusted))
         ):
-            primary.want_carbons()
+            primary.want_write_backups()
             await primary.progress.wait(TICK_S)
-        return not primary.lacks_carbon(held)
+        return not primary.lacks_write_backup(held)
 
     # The other members
 
     async def _keep_links(self) -> None:
-        primary, tasks = self._primary, dict[Follower, asyncio.Task[None]]()
+        primary, tasks = self._primary, dict[PeerStream, asyncio.Task[None]]()
         async with TaskGroup() as group:
             while True:
                 if primary.current and not self._members.match_log:
@@ -196,7 +201,7 @@ class TermStart:
                 primary.progress.notify()
                 await self._replica.changed.wait(60)
 
-    async def _reconcile(self, link: Follower) -> NoReturn:
+    async def _reconcile(self, link: PeerStream) -> NoReturn:
         primary, replica = self._primary, self._replica
         await self._merge(link)
         await self._reached(Stage.CHECKED)  # or an old copy might overwrite the member
@@ -214,7 +219,7 @@ class TermStart:
             primary.progress.notify()
             await asyncio.sleep(RECOMPARE_S)
 
-    async def _merge(self, link: Follower) -> None:
+    async def _merge(self, link: PeerStream) -> None:
         """Before the primary is whole if it needs this member for that, or else late."""
         replica = self._replica
         if link.node in self._to_merge():
@@ -235,7 +240,7 @@ class TermStart:
         may_be_stale = self._replica.is_compared or node in self._replica.stale_peers
         self._primary.adopt(tenant, late_merge.harmless(slice_, items) if may_be_stale else items)
 
-    async def _copy(self, link: Follower) -> int:
+    async def _copy(self, link: PeerStream) -> int:
         link.awaits_copy = True
         while not link.is_due_a_copy:
             await asyncio.sleep(to_tick_s(TICK_S))

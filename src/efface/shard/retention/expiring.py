@@ -173,7 +173,7 @@ class Stretch:
         latest_ms = max(self._now_ms, self._state.retention.last_ms, primary.env.wall_ms())  # the run may be old
 
         def is_posted(key: bytes) -> bool:
-            return key not in catalog.recipes and key not in catalog.vacant and bool(catalog.alive(key))
+            return key not in catalog.recipes and key not in catalog.placeholders and bool(catalog.alive(key))
 
         def posted_ms(key: bytes) -> int:
             return 1000 * artifact_detail(body_of(slice_.stored(key)).detail).posted_s or undated_ms
@@ -205,7 +205,7 @@ class Stretch:
                 break
         if deleted:
             await deleting.delete_parentless(primary, tenant, bereft)
-            await primary.vouched(tenant, [*deleted, *bereft])
+            await primary.durable(tenant, [*deleted, *bereft])
         self._count(artifacts=count)
         self.progress = replace(self.progress, artifact=last)
         await asyncio.sleep(0)

@@ -88,7 +88,7 @@ async def tell_deletions(primary: Primary, tenant: bytes, records: list[bytes]) 
 
     async def tell(shard: int, keys: list[bytes]) -> None:
         is_deleted = {key: key in slice_.catalog.markers for key in keys}
-        await attempt_for_client(ask_primary(primary.follower, shard, NoteDeletions, tenant, is_deleted))
+        await attempt_for_client(ask_primary(primary.control, shard, NoteDeletions, tenant, is_deleted))
 
     with suppress(TimeoutError):
         async with asyncio.timeout(TELL_S):

@@ -162,7 +162,7 @@ async def _send(primary: Primary, tenant: bytes, artifacts: list[bytes]) -> None
         slice_ = primary.slice(tenant)
         summaries = [(item, _parent_keys(slice_, item)) for item in slice_.copies(keys)]
         await primary.committed()
-        await ask_primary(primary.follower, first, TakeSummaries, tenant, slice_.shard, primary.term, summaries)
+        await ask_primary(primary.control, first, TakeSummaries, tenant, slice_.shard, primary.term, summaries)
         _give_up(primary, primary.slice(tenant), keys)
 
 
@@ -185,7 +185,7 @@ def _give_up(primary: Primary, slice_: Slice, artifacts: list[bytes]) -> None:
 async def _give_up_duplicates(primary: Primary, slice_: Slice) -> None:
     first = primary.state.tenants[slice_.tenant].shards[0]
     async for keys in paced([] if slice_.closed else list(slice_.catalog.recipes), KEYS_A_CALL):
-        taken = await ask_primary(primary.follower, first, calls.FindSources, slice_.tenant, keys)
+        taken = await ask_primary(primary.control, first, calls.FindSources, slice_.tenant, keys)
         async for some in paced(taken, 8 * SUMMARIES_A_STEP):
             _give_up(primary, primary.slice(slice_.tenant), some)
 

@@ -52,7 +52,7 @@ async def _tell_former_owners(primary: Primary, tenant: bytes, records: list[byt
     shares = {n: [key for key in keys if known.shard_of(key) != n] for n, keys in citers(known, records).items()}
     await ask_each(
         {shard: keys for shard, keys in shares.items() if keys and shard != first},
-        lambda shard, keys: ask_primary(primary.follower, shard, FollowSubjects, tenant, keys),
+        lambda shard, keys: ask_primary(primary.control, shard, FollowSubjects, tenant, keys),
     )
 
 

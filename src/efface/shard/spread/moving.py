@@ -137,7 +137,7 @@ async def _copy(primary: Primary, slice_: Slice, move: Move) -> None:
         primary.check()
         items, used = primary.replica.peer_view(slice_.tenant).export(keys[at : at + BATCH_KEYS])
         summarised = taking.are_summarised(items, summarised_through)
-        await ask_primary(primary.follower, move.target, calls.TakeRecords, slice_.tenant, move, items, summarised)
+        await ask_primary(primary.control, move.target, calls.TakeRecords, slice_.tenant, move, items, summarised)
         at += used
 
 
@@ -151,7 +151,7 @@ async def _hand_over(primary: Primary, key: bytes) -> None:
             while left:
                 primary.check()
                 items, used = primary.replica.peer_view(key).export(left[:BATCH_KEYS])
-                await ask_primary(primary.follower, owner, taking.TakeStrays, key, trusted_at, items)
+                await ask_primary(primary.control, owner, taking.TakeStrays, key, trusted_at, items)
                 del left[:used]
         await _let_go(primary, slice_, keys)
     await primary.propose(c.HandedOver(key, shard, trusted_at))

@@ -40,7 +40,7 @@ class RemoteParents:
 
     async def describe(self, keys: Iterable[bytes], settling: bool = False) -> "RemoteParents":
         def describer(shard: int, some: list[bytes], versions: list[int]) -> Awaitable[calls.Described]:
-            return ask_primary(self._primary.follower, shard, calls.Describe, self._tenant, some, versions, settling)
+            return ask_primary(self._primary.control, shard, calls.Describe, self._tenant, some, versions, settling)
 
         if len(self._primary.state.tenants[self._tenant].shards) > 1:
             await self.ask(list(dict.fromkeys(keys)), describer)
@@ -64,7 +64,7 @@ class RemoteParents:
                     if refusal.code != MOVED:
                         raise
                     if all(known.shard_of(key) == shard for key in keys):
-                        await learn_of_move(primary.follower, known, flipped_at)
+                        await learn_of_move(primary.control, known, flipped_at)
                     keys = await self.ask(keys, describer)
                     break
         finally:
@@ -79,7 +79,7 @@ class RemoteParents:
         dead = {head.key: head.seqno for head in heads if head}
         answer = await describer(shard, keys, versions.tolist())
         if answer.erased:  # perhaps only redacted, which this shard must know before it gives a parent up
-            await primary.follower.reach(answer.position)
+            await primary.control.reach(answer.position)
         self.absent |= dict.fromkeys(answer.unknown, "unknown_parent")
         self.absent |= dict.fromkeys(answer.erased, "erased")
         known = dict(zip(keys, versions.tolist(), strict=True)) if answer.changed else {}

@@ -7,7 +7,7 @@ from efface.cluster.control import ranges
 from efface.engine.catalog import TERM_SHIFT
 from efface.engine.door import record_stub
 from efface.engine.slice import Slice
-from efface.shard.refilling import as_owned
+from efface.shard.reloading import as_owned
 
 
 def misplaced(slice_: Slice) -> list[bytes]:

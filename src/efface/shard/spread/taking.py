@@ -49,10 +49,10 @@ async def take_records(primary: Primary, call: calls.TakeRecords) -> None:
 
 async def take_moved(primary: Primary, call: TakeMoved) -> None:
     def is_wanted() -> bool:
-        refill = primary.state.snapshots.refills.get(call.shard)
-        return refill is not None and refill.position == call.given_up_at
+        reload = primary.state.snapshots.reloads.get(call.shard)
+        return reload is not None and reload.position == call.given_up_at
 
-    await primary.writable(refilling=True)
+    await primary.writable(reloading=True)
     await _take(primary, call, is_wanted)
 
 
@@ -98,7 +98,7 @@ async def _take(
                 seqno += 1
                 numbers[summarised] += 1
                 fresh.append(Item(replace(item.head, seqno=seqno, number=numbers[summarised]), item.body))
-        if isinstance(call, calls.TakeRecords):  # a shard that is refilled has yet to count and to sign
+        if isinstance(call, calls.TakeRecords):  # a shard that is reloaded has yet to count and to sign
             fresh = anonymised(slice_, fresh)
         primary.put(slice_, fresh, slice_.copies(repeated))
         await asyncio.sleep(0)
@@ -106,4 +106,4 @@ async def _take(
         await require_finished(primary, call.tenant, (item.head.key for item in call.items))
     await primary.committed()
     if call.items and not isinstance(call, TakeMoved):
-        await primary.facts.save_carbons()
+        await primary.recovery_records.save_write_backups()

@@ -1,4 +1,7 @@
-"""Sets a subject's aliases (base/aliases.py). Each fact of her hidden record has them all, so no loss undoes that."""
+"""Sets a subject's aliases (base/aliases.py).
+
+Each recovery record of her hidden record has them all, so no loss undoes that.
+"""
 
 from typing import ClassVar, Literal
 
@@ -7,8 +10,8 @@ from efface.base.hidden_records import hidden_key
 from efface.base.items import Kind, record_detail
 from efface.engine.slice import Slice
 from efface.shard import calls
-from efface.shard.facts.items import facts_of
 from efface.shard.jobs import changes
+from efface.shard.recovery.items import recovery_records_of
 from efface.shard.replication.primary import Primary
 from efface.shard.writes import hidden
 from efface.shard.writes.updates import body_of, with_detail
@@ -27,13 +30,13 @@ class SetAliases(calls.ToPrimary[Outcome]):
 
 
 async def set_aliases(primary: Primary, call: SetAliases) -> Outcome:
-    """A repeat is stored again, since the first try's primary may have ended before it saved the fact."""
+    """A repeat is stored again, since the first try's primary may have ended before it saved the recovery record."""
     await primary.writable()
-    await primary.facts.admit(call.tenant)
+    await primary.recovery_records.admit(call.tenant)
     primary.require_room()
     tenant, key = primary.state.tenants[call.tenant], hidden_key(call.subject)
     if tenant.gone or primary.replica.context.door.erased_people([call.subject]):
-        await primary.follower.bundled(tenant.erased_at)
+        await primary.control.bundled(tenant.erased_at)
         return "erased"
     if tenant.writer_of(key) != call.shard:
         return "moving"
@@ -43,8 +46,8 @@ async def set_aliases(primary: Primary, call: SetAliases) -> Outcome:
         [marker] = hidden.made(primary, slice_, {call.subject: call.name}, {})
         marker = with_detail(marker, aliases=call.aliases, aliases_revision=call.revision)
         changes.store(primary, slice_, [marker])
-        primary.facts.note(call.tenant, facts_of(marker, slice_.catalog))
-    await primary.vouched(call.tenant, [key])
+        primary.recovery_records.note(call.tenant, recovery_records_of(marker, slice_.catalog))
+    await primary.durable(call.tenant, [key])
     return "stale" if is_stale else "stored"
 
 

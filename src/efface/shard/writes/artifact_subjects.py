@@ -2,7 +2,7 @@
 
 Each counts as a namesake (engine/namesakes.py), so her erasure takes the artifact at once and for good. Her hidden
 record is in its lineage but not among its parents, so that erasure reaches its descendants, and no build reads it.
-A fact has them too, since a restore may bring back a version from before she was named.
+A recovery record has them too, since a restore may bring back a version from before she was named.
 """
 
 from msgspec.structs import replace
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from efface.base.digests import united, unpack
 from efface.base.hidden_records import hidden_key
 from efface.base.items import Head, Item, artifact_detail
-from efface.bundle.facts import Did, Fact
+from efface.bundle.recovery_records import Did, RecoveryRecord
 from efface.engine.catalog import Catalog
 from efface.engine.door import last_stub
 from efface.engine.lineage.encoding import Numbers
@@ -64,17 +64,17 @@ def hidden_numbers(catalog: Catalog, people: hidden.People) -> Numbers:
     return numbers.compress(numbers)
 
 
-def naming_by(post: Head, people: hidden.People, seqno: int) -> Fact:
+def naming_by(post: Head, people: hidden.People, seqno: int) -> RecoveryRecord:
     """The seqno is below the post's, and above that of any version which lacks one of them."""
-    return Fact(post.key, Did.NAME_SUBJECTS, post.version, b"".join(people), (seqno,))
+    return RecoveryRecord(post.key, Did.NAME_SUBJECTS, post.version, b"".join(people), (seqno,))
 
 
-def naming_again(artifact: Item) -> Fact:
+def naming_again(artifact: Item) -> RecoveryRecord:
     return naming_by(artifact.head, artifact_detail(body_of(artifact).detail).subjects, artifact.head.seqno - 1)
 
 
-def regained(primary: Primary, slice_: Slice, naming: Fact) -> list[Item]:
-    """What to store, once a loss has brought back a version from before this fact."""
+def regained(primary: Primary, slice_: Slice, naming: RecoveryRecord) -> list[Item]:
+    """What to store, once a loss has brought back a version from before this recovery record."""
     if not slice_.catalog.has_future(naming.key):
         return []
     old, people = slice_.stored(naming.key), dict.fromkeys(unpack(naming.subjects or b""), "")

@@ -16,7 +16,7 @@ from efface.base.digests import united
 from efface.base.items import ArtifactDetail, Body, Chunk, Head, Item, Kind, Writes, artifact_detail, encode_detail
 from efface.base.job_states import Job, State, with_job, without_job
 from efface.base.tasks import paced_by
-from efface.bundle.facts import Fact
+from efface.bundle.recovery_records import RecoveryRecord
 from efface.cluster.control.upgrade import erased_before_upgrade
 from efface.engine.cost import HEAVY_US, STEP_US, words_us
 from efface.engine.lineage.encoding import Numbers, decode, encode
@@ -24,8 +24,8 @@ from efface.engine.lineage.sources import declared_records
 from efface.engine.next_vectors import only_adds_vectors
 from efface.engine.slice import Slice
 from efface.shard import calls
-from efface.shard.facts.items import replacement_by
 from efface.shard.jobs import cascading, changes, deleting, states, tallies
+from efface.shard.recovery.items import replacement_by
 from efface.shard.replication.primary import Primary
 from efface.shard.spread.homes import own_version
 from efface.shard.spread.remote_parents import RemoteParents
@@ -52,14 +52,14 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls
         return fence.reply([("erased", None)] * len(call.drafts))
     call, kept = replace(call, drafts=artifact_subjects.first_drafts(call.drafts)), hidden.Versions()
     if people := artifact_subjects.people_of(primary, call.drafts):
-        await primary.facts.admit(call.tenant)
+        await primary.recovery_records.admit(call.tenant)
         kept = await hidden.ask_owners(primary, call.tenant, people)
     if primary.state.version >= 7 and not all(draft.recipe or draft.deleted for draft in call.drafts):
         await primary.clock.set_if_due()
     async with primary.publishing.turn(call.tenant, call.drafts[0].key):
         outcomes = await _publish_all(primary, call, fence, kept, bereft := list[bytes]())
     stored = [draft.key for draft, (status, _) in zip(call.drafts, outcomes, strict=False) if status == "stored"]
-    await primary.vouched(call.tenant, stored + bereft)
+    await primary.durable(call.tenant, stored + bereft)
     return fence.reply(outcomes)
 
 
@@ -207,11 +207,11 @@ def _keep_hidden(
 def _publish(
     primary: Primary, slice_: Slice, draft: calls.ArtifactDraft, cited: CitedRevisions, fence: Fence, request: str
 ) -> calls.Outcome:
-    item, facts = derive(primary, slice_, draft), list[Fact]()
-    # Each fact takes a seqno of its own, so that the post outranks whatever a loss makes of that fact.
+    item, recovery_records = derive(primary, slice_, draft), list[RecoveryRecord]()
+    # Each recovery record takes a seqno of its own, so that the post outranks whatever a loss makes of it.
     # A repeat needs this one too, since the primary of its first try may have ended before it saved that.
     if draft.subjects and draft.key in slice_.catalog.heads:
-        facts.append(artifact_subjects.naming_by(item.head, draft.subjects, item.head.seqno))
+        recovery_records.append(artifact_subjects.naming_by(item.head, draft.subjects, item.head.seqno))
     if old := _repeated(slice_, item):
         items = states.early_children(slice_, old) if draft.content and draft.content.vector else []
         items += states.with_children(slice_, [states.posted_again(slice_, old, item)])
@@ -223,13 +223,15 @@ def _publish(
         items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ())]
         items += tallies.raised(slice_, request, is_new_recipe := draft.key not in slice_.catalog.recipes)
         if draft.key in slice_.catalog.children or not is_new_recipe:
-            facts.append(replacement_by(replace(item.head, seqno=item.head.seqno + len(facts))))
-        writes = fence.with_write(writes_of(item), item.head.seqno + len(facts) + len(items), draft.write_digest)
+            recovery_records.append(replacement_by(replace(item.head, seqno=item.head.seqno + len(recovery_records))))
+        writes = fence.with_write(
+            writes_of(item), item.head.seqno + len(recovery_records) + len(items), draft.write_digest
+        )
         items.append(with_detail(item, writes=writes))
     if not draft.recipe and primary.state.version >= 7:
         items[-1] = with_detail(items[-1], posted_s=_minute_now_s(primary))
-    item = changes.store(primary, slice_, items, len(facts))[-1]
-    primary.facts.note(slice_.tenant, facts)
+    item = changes.store(primary, slice_, items, len(recovery_records))[-1]
+    primary.recovery_records.note(slice_.tenant, recovery_records)
     fence.passed([item])
     return "stored", item.head.version if item.head.chunks else None
 

@@ -32,7 +32,7 @@ async def pass_down(primary: Primary, slice_: Slice, artifact: bytes, people: hi
     tenant, below, packed = slice_.tenant, primary.last_seqno(slice_) + 1, b"".join(people)
     due = _unreached(slice_, artifact, list(people))
     gain = c.LogSubjects(tenant, {gain_key(artifact): packed, gain_key(artifact, below): packed})
-    await primary.follower.bundled(await primary.propose(gain))
+    await primary.control.bundled(await primary.propose(gain))
 
     def change(slice_: Slice, item: Item) -> Item | None:
         if item.head.seqno >= below or hidden.lacking(slice_, people):

@@ -14,8 +14,8 @@ from efface.base.items import Body, Head, Item, Kind, RecordDetail, encode_detai
 from efface.base.tasks import attempt_all, now_s, paced
 from efface.engine.slice import STEP_ITEMS, Slice
 from efface.shard import calls
-from efface.shard.facts.items import facts_of
 from efface.shard.jobs import changes
+from efface.shard.recovery.items import recovery_records_of
 from efface.shard.replication.primary import Primary
 from efface.shard.routing import MOVED_S, ask_primary
 from efface.shard.writes.updates import Reviser, with_detail
@@ -33,7 +33,7 @@ class KeepHidden(calls.ToPrimary[Versions]):
 
 async def keep_hidden(primary: Primary, call: KeepHidden) -> Versions:
     await primary.writable()
-    await primary.facts.admit(call.tenant)
+    await primary.recovery_records.admit(call.tenant)
     primary.require_room()
     tenant, versions = primary.state.tenants[call.tenant], Versions()
     async for some in paced(call.people, STEP_ITEMS):
@@ -44,7 +44,7 @@ async def keep_hidden(primary: Primary, call: KeepHidden) -> Versions:
         own = [each for each in some if each not in erased and tenant.writer_of(hidden_key(each)) == slice_.shard]
         store(primary, slice_, {person: call.people[person] for person in own}, {})
         versions |= {person: slice_.catalog.heads[hidden_key(person)].version for person in own}
-    await primary.vouched(call.tenant, list(map(hidden_key, versions)))
+    await primary.durable(call.tenant, list(map(hidden_key, versions)))
     return versions
 
 
@@ -58,13 +58,13 @@ async def ask_owners(primary: Primary, tenant: bytes, people: People) -> Version
         for person in (person for person in due if person not in erased):
             shares.setdefault(known.writer_of(hidden_key(person)), {})[person] = people[person]
         others = [shard for shard in shares if shard is not None and shard != slice_.shard]
-        answers = await attempt_all(ask_primary(primary.follower, n, KeepHidden, tenant, shares[n]) for n in others)
+        answers = await attempt_all(ask_primary(primary.control, n, KeepHidden, tenant, shares[n]) for n in others)
         for answer in filter(None, answers):
             versions |= answer
         is_left = None in shares or any(person not in versions for shard in others for person in shares[shard])
         if not is_left or None in answers or now_s() > deadline_s:
             break
-        await primary.follower.changed.wait(0.1)
+        await primary.control.changed.wait(0.1)
     return versions
 
 
@@ -89,7 +89,10 @@ def store(primary: Primary, slice_: Slice, people: People, versions: Versions) -
     if people:
         stored = changes.store(primary, slice_, made(primary, slice_, people, versions))
         own = (item for item in stored if item.head.kind is Kind.RECORD)
-        primary.facts.note(slice_.tenant, [fact for item in own for fact in facts_of(item, slice_.catalog)])
+        primary.recovery_records.note(
+            slice_.tenant,
+            [recovery_record for item in own for recovery_record in recovery_records_of(item, slice_.catalog)],
+        )
 
 
 def made(primary: Primary, slice_: Slice, people: People, versions: Versions) -> list[Item]:

@@ -22,7 +22,7 @@ from efface.base.environment import Environment
 from efface.base.hidden_records import is_hidden
 from efface.base.items import Body, Head, Item, Kind, RecordDetail, encode_detail, record_detail
 from efface.base.tasks import attempt, every, now_s, paced, paced_by
-from efface.bundle.facts import Did, Fact
+from efface.bundle.recovery_records import Did, RecoveryRecord
 from efface.cluster.control import commands as c
 from efface.cluster.control.state import ClusterState
 from efface.engine.catalog import FORGOTTEN_KEY, TERM_SHIFT, Marker, unlogged_key
@@ -144,7 +144,7 @@ class _Forgetting:
 
         async def kept_by(shard: int, keys: list[bytes]) -> set[bytes]:
             asked = {key: versions[key] for key in keys}
-            return asked.keys() - await ask_primary(self._primary.follower, shard, ReleaseSources, tenant, asked)
+            return asked.keys() - await ask_primary(self._primary.control, shard, ReleaseSources, tenant, asked)
 
         released = set(versions).difference(*await ask_each(citers(self._state.tenants[tenant], [*versions]), kept_by))
         return [head for head in heads if head.key in released and is_wanted(catalog.markers.get(head.key, Marker()))]
@@ -191,7 +191,7 @@ class _Forgetting:
         async for some in paced_by(heads, STEP_BYTES, _weight_of):
             if unchanged := [head for head in self._unchanged(some) if self._is_due(self._catalog.markers[head.key])]:
                 self._drop(unchanged)
-        await self._primary.vouched(self._tenant, [head.key for head in heads])
+        await self._primary.durable(self._tenant, [head.key for head in heads])
 
     def _drop(self, heads: list[Head]) -> None:
         """The watermarks go first, so that no version is given out again."""
@@ -201,7 +201,9 @@ class _Forgetting:
             raise_watermark(self._primary, self._slice, unlogged_key(tenant.flipped_at), highest)
         changes.store(self._primary, self._slice, [_blank(head, self._catalog.markers[head.key]) for head in heads])
         _drop(self._primary, self._slice, [head.key for head in heads])
-        self._primary.facts.note(self._tenant, [Fact(head.key, Did.FORGET, head.version) for head in heads])
+        self._primary.recovery_records.note(
+            self._tenant, [RecoveryRecord(head.key, Did.FORGET, head.version) for head in heads]
+        )
         self._primary.env.metrics["efface_markers_forgotten_total"] += len(heads)
 
 
@@ -223,7 +225,7 @@ def _blank(head: Head, marker: Marker) -> Item:
 
 
 async def _log(primary: Primary, command: c.LogForgotten) -> None:
-    await primary.follower.bundled(await primary.propose(command))
+    await primary.control.bundled(await primary.propose(command))
     await primary.writable()
 
 

@@ -85,7 +85,7 @@ class Needs:
         positions = {key: max(at, logged.get(key, 0)) for key, at in self._positions.items() if key not in but}
         for position in sorted(set(positions.values()) - {0}):
             try:
-                await primary.follower.bundled(position)
+                await primary.control.bundled(position)
             except Unavailable:
                 self._unmet.update(key for key, at in positions.items() if at >= position)
                 return
@@ -111,7 +111,7 @@ class _OutsideRows:
         """A restored log that lacked the custodian or the last loss could give the same keys to other records."""
         try:
             if self._are_listed:
-                await self._primary.follower.bundled(self._primary.state.outside.keys_since(self._tenant))
+                await self._primary.control.bundled(self._primary.state.outside.keys_since(self._tenant))
         except Unavailable:
             return False
         return self._are_listed

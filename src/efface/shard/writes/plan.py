@@ -7,14 +7,14 @@ from msgspec.structs import replace
 from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, united, unpack
 from efface.base.items import Cascade, Head, Item, record_detail
 from efface.base.row_keys import key_text, life_in, packed_birth
-from efface.bundle.facts import Fact
+from efface.bundle.recovery_records import RecoveryRecord
 from efface.cluster.control.links import Links
 from efface.engine.catalog import SUMMARISED, TERM_SHIFT, WATERMARK_KEY
 from efface.engine.coverage import covers
 from efface.engine.slice import Slice
 from efface.shard import calls
-from efface.shard.facts.items import deletion_in, facts_of
 from efface.shard.holding import Guards, Holding
+from efface.shard.recovery.items import deletion_in, recovery_records_of
 from efface.shard.replication.primary import Primary
 from efface.shard.writes import lives
 from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
@@ -78,7 +78,7 @@ class Plan:
         self._halves: dict[bytes, Item] = {}  # the first ones, of stored records that gain subjects
         self._relisted: dict[bytes, None] = {}
         self._registered: list[Head] = []  # records that had all of a registration's subjects
-        self._undone: dict[bytes, Fact] = {}  # the deletions that a later draft undoes
+        self._undone: dict[bytes, RecoveryRecord] = {}  # the deletions that a later draft undoes
         self._staged = {key[:PREFIX_BYTES]: key for key in catalog.staged}  # by earlier redactions
         self._summarised = 0  # how many of this plan's redactions are of records that the nightly job has taken
         self._dropped: dict[bytes, bytes] = {}  # by new key: the digest of its id, and the subjects that it drops
@@ -140,11 +140,11 @@ class Plan:
         ]
 
     @property
-    def facts(self) -> list[Fact]:
+    def recovery_records(self) -> list[RecoveryRecord]:
         """Of the deletions and the writes that undo one, and of the records that this primary has not changed before.
 
-        An earlier one may have committed such a record, and never saved its fact. A redaction's are in the log.
-        A record's first text is a fact too, so that builds await it after a loss.
+        An earlier one may have committed such a record, and never saved its recovery record. A redaction's are in the
+        log. A record's first text gets a recovery record too, so that builds await it after a loss.
         """
         records, catalog = dict(self.changed), self.slice.catalog
         for key, copy in self._copies.items():
@@ -159,10 +159,17 @@ class Plan:
             is_of_this_term = head.seqno >> TERM_SHIFT == self._primary.term  # if not, it need not be read
             if not (is_of_this_term and self._is_known_to_live(self.slice.stored(head.key))):
                 records[head.key] = Item(head, None)
-        return [*self._undone.values(), *(fact for record in records.values() for fact in facts_of(record, catalog))]
+        return [
+            *self._undone.values(),
+            *(
+                recovery_record
+                for record in records.values()
+                for recovery_record in recovery_records_of(record, catalog)
+            ),
+        ]
 
     def _is_known_to_live(self, stored: Item) -> bool:
-        """Whether this primary has noted that fact."""
+        """Whether this primary has noted that recovery record."""
         last = [(shard, seqno >> TERM_SHIFT) for shard, seqno, _ in writes_of(stored)[-1:]]
         return not stored.head.deleted and last == [(self.slice.shard, self._primary.term)]
 

@@ -26,7 +26,7 @@ from efface.cluster.control import commands as c
 from efface.engine.door import record_stub
 from efface.engine.slice import Slice
 from efface.gate.witness import Announcer
-from efface.proof.custody import Debt
+from efface.proof.custody import PurgeTask
 from efface.shard.replication.primary import Primary
 from efface.shard.writes.drafts import Draft, redacted_at
 from efface.shard.writes.subjects import COMMAND_BYTES, log_subjects
@@ -62,12 +62,12 @@ async def log_redactions(primary: Primary, tenant: bytes, keys: Iterable[bytes])
         for key in keys
         if key in staged
     }
-    if sizes:  # the entry erases the versions that the snapshots and the carbons have
-        await primary.facts.save_carbons()
+    if sizes:  # the entry erases the versions that the snapshots and the write backups have
+        await primary.recovery_records.save_write_backups()
     for some in in_parts(sizes, COMMAND_BYTES, sizes.__getitem__):
         wide = {key: heads[key].subjects for key in some if key in staged and sizes[key] > COMMAND_BYTES}
         await log_subjects(primary, tenant, wide)
-        await primary.follower.kept_outside_store(linked_by)
+        await primary.control.kept_outside_store(linked_by)
         abandon_unlinked(primary, slice_)
         if items := [staged[key][0][0] for key in some if key in staged]:
             await primary.propose(*_commands(primary, tenant, items, wide))
@@ -107,10 +107,10 @@ def _commands(primary: Primary, tenant: bytes, items: list[Item], logged: Contai
     return [*by_token.values(), c.LogSubjects(tenant, subjects), unlink]
 
 
-def show_new_versions(slice_: Slice, command: c.Redact, debt: Debt) -> None:
+def show_new_versions(slice_: Slice, command: c.Redact, purge_task: PurgeTask) -> None:
     """On each replica, just before it erases the old ones. Other processes search the index meanwhile."""
     pairs = zip(unpack(command.digests), command.new_keys, strict=True)
-    retired = {new.key: debt.struck.get(erasure, b"") for erasure, new in pairs}
+    retired = {new.key: purge_task.struck.get(erasure, b"") for erasure, new in pairs}
     slice_.show_staged({key: old for key, old in retired.items() if key not in unpack(old)})
 
 
@@ -120,7 +120,7 @@ async def acknowledged(primary: Primary, erasures: list[bytes]) -> list[bytes]:
     if found := sorted(logged.among(erasures, primary.state.position)):
         position = logged.newest(found)
         await asyncio.gather(
-            Announcer(primary.env, primary.state).announce(position), primary.follower.bundled(position)
+            Announcer(primary.env, primary.state).announce(position), primary.control.bundled(position)
         )
-        await primary.follower.unrivalled(position)
+        await primary.control.unrivalled(position)
     return found

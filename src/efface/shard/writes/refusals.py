@@ -27,7 +27,7 @@ def once_bundled(write: Handler[Write]) -> Handler[Write]:
 
 async def may_show_erasures(primary: Primary, tenant: bytes) -> bool:
     try:
-        await primary.follower.bundled(primary.state.tenants[tenant].erased_at)
+        await primary.control.bundled(primary.state.tenants[tenant].erased_at)
     except Unavailable:
         return False
     return True

@@ -16,15 +16,15 @@ from efface.base.tasks import attempt, now_s, paced, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
 from efface.cluster.control import local_log
-from efface.cluster.control.debts import debt_of
 from efface.cluster.control.follower import StateFollower
+from efface.cluster.control.purge_tasks import purge_task_of
 from efface.cluster.control.snapshots import CUSTODIAN
 from efface.cluster.control.state import ClusterState
 from efface.erasure.custodian import ERASURES_A_RECEIPT
-from efface.erasure.driver import discharge, log_counts, sign
+from efface.erasure.driver import log_counts, purge_and_verify, sign
 from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import Batch
-from efface.proof.custody import Clean, Debt, Leftovers, verdict
+from efface.proof.custody import Clean, Leftovers, PurgeTask, verdict
 from efface.proof.receipt import Signer
 from efface.shard.calls import REMOVED
 from efface.snapshots import calls, heartbeats
@@ -55,7 +55,7 @@ class ArchiveCustodian:
         self._relapses: dict[int, int] = {}  # by shard: the one since which it has been purging again
         self._damaged: set[int] = set()  # the shards in which that could not be verified
 
-    def debts(self, shards: Iterable[int], is_urgent: bool) -> dict[int, Debt]:
+    def purge_tasks(self, shards: Iterable[int], is_urgent: bool) -> dict[int, PurgeTask]:
         """For those of the shards that have a replica which has signed further than the archive."""
         ledger, spans = self._ledger, dict[int, tuple[int, int]]()
         if not ledger.tally.open or (not is_urgent and now_s() < self._reckoned_s + RECKON_S):
@@ -78,12 +78,14 @@ class ArchiveCustodian:
                     if counts[shard] < ERASURES_A_RECEIPT or batch.position == taken[-1].position:
                         counts[shard] += len(batch.kinds)
                         taken.append(batch)
-        return {shard: ledger.debt(self._logged, shard, taken[-1].position, taken) for shard, taken in owed.items()}
+        return {
+            shard: ledger.purge_task(self._logged, shard, taken[-1].position, taken) for shard, taken in owed.items()
+        }
 
-    async def settle(self, debt: Debt) -> None:
+    async def settle(self, purge_task: PurgeTask) -> None:
         """The caller holds the shard's turn. A restore must know of every erasure that has taken a row."""
-        await self._await_bundle(debt.position)
-        receipt = sign(self._follower, self._signer, CUSTODIAN, [await discharge(self._env, self, debt)])
+        await self._await_bundle(purge_task.position)
+        receipt = sign(self._follower, self._signer, CUSTODIAN, [await purge_and_verify(self._env, self, purge_task)])
         await self._follower.propose(self._archive.committed(), c.Receipted(receipt, self._env.boot))
 
     async def _await_bundle(self, position: int) -> None:
@@ -121,79 +123,79 @@ class ArchiveCustodian:
                 erased.setdefault(tenant, []).append(digest)
         if erased:
             packed = {tenant: b"".join(some) for tenant, some in erased.items()}
-            await self._repeat(debt_of(self._state, self._logged, shard, 0, packed))
+            await self._repeat(purge_task_of(self._state, self._logged, shard, 0, packed))
         self._unrepeated[shard] = after
         if not after and shard in snapshots.unpurged and shard not in self._damaged:
             await self._follower.propose(self._archive.committed(), c.ArchivePurgedAgain(shard, self._relapses[shard]))
         if not after and shard in self._upgrading and self._follows_upgrade(shard):
             await self._follower.propose(self._archive.committed(), c.SnapshotsUpgraded(shard))
 
-    async def _repeat(self, debt: Debt) -> None:
+    async def _repeat(self, purge_task: PurgeTask) -> None:
         """After an old head, damage does not stop the other slices' purge. A new snapshot will replace the rest."""
         snapshots = self._state.snapshots
-        baseline = await self.verify_from(debt) if debt.shard in snapshots.unpurged else None
+        baseline = await self.verify_from(purge_task) if purge_task.shard in snapshots.unpurged else None
         try:
-            await self._purge(debt)
-            if baseline is not None and not isinstance(await attempt(self.verify(debt, baseline)), Clean):
+            await self._purge(purge_task)
+            if baseline is not None and not isinstance(await attempt(self.verify(purge_task, baseline)), Clean):
                 raise AwaitsRepair("the purge of an older bundle could not be verified")
         except AwaitsRepair:
             if not snapshots.has_outdated:
                 raise
-            self._damaged.add(debt.shard)
+            self._damaged.add(purge_task.shard)
 
     async def close(self, position: int, taken: int) -> None:
         """Gives up custody. No snapshot was left at this position."""
         shards, emptied = range(len(self._state.shards)), EmptiedArchive(self._state, self._dispatcher, taken)
-        done = [await discharge(self._env, emptied, Debt(shard, position, whole=True)) for shard in shards]
+        done = [await purge_and_verify(self._env, emptied, PurgeTask(shard, position, whole=True)) for shard in shards]
         receipt = sign(self._follower, self._signer, CUSTODIAN, done)
         await self._follower.propose(c.CloseArchive(receipt, taken))
 
-    async def verify_from(self, debt: Debt) -> Targets:
-        """An item that is gone only after this, by some later erasure, is none of this debt's."""
-        return await self._targets(debt)
+    async def verify_from(self, purge_task: PurgeTask) -> Targets:
+        """An item that is gone only after this, by some later erasure, is none of this purge task's."""
+        return await self._targets(purge_task)
 
-    async def purge(self, debt: Debt) -> None:
+    async def purge(self, purge_task: PurgeTask) -> None:
         if counts := {
             erasure: [0, *(n * (kind == "snapshot_items") for kind in REMOVED)]
-            for erasure, n in (await self._purge(debt)).items()
+            for erasure, n in (await self._purge(purge_task)).items()
         }:
-            await log_counts(self._follower, CUSTODIAN, debt.shard, counts)
+            await log_counts(self._follower, CUSTODIAN, purge_task.shard, counts)
 
-    async def _purge(self, debt: Debt) -> Counter[bytes]:
+    async def _purge(self, purge_task: PurgeTask) -> Counter[bytes]:
         removed = Counter[bytes]()
-        if not self._may_hold(debt.shard):
+        if not self._may_hold(purge_task.shard):
             return removed
-        await self._dispatcher.await_writers(debt.shard)
-        for part in _parts(await self._targets(debt)):
-            replica = self._signed_replica(debt.shard, debt.position)
-            purged = await self._dispatcher.send(debt.shard, replica, calls.PurgeSlices, part)
-            await self._archive.apply(debt.shard, purged.change)
+        await self._dispatcher.await_writers(purge_task.shard)
+        for part in _parts(await self._targets(purge_task)):
+            replica = self._signed_replica(purge_task.shard, purge_task.position)
+            purged = await self._dispatcher.send(purge_task.shard, replica, calls.PurgeSlices, part)
+            await self._archive.apply(purge_task.shard, purged.change)
             if purged.obstacle:
                 raise AwaitsRepair(purged.obstacle)
             removed.update(purged.removed)
         return removed
 
-    async def verify(self, debt: Debt, baseline: Targets) -> Clean | Leftovers:
-        site, shard = self._archive.site, debt.shard
+    async def verify(self, purge_task: PurgeTask, baseline: Targets) -> Clean | Leftovers:
+        site, shard = self._archive.site, purge_task.shard
         manifest = await verify.committed(site, self._archive.secret, shard, self._archive.catalog.turn)
         if manifest is None and not site.holds_plain:  # whatever files there are have no keys
             await site.require_no_history()
-            return verdict(debt, {})
+            return verdict(purge_task, {})
         if site.holds_plain:  # so that the worker shows that it looks at the files themselves, and at no recent copy
             await self._archive.beat(self._state.snapshots.marker)
         found = 0
-        for part in _parts(await self._still_gone(debt, baseline)):
-            replica = self._signed_replica(shard, debt.position)
+        for part in _parts(await self._still_gone(purge_task, baseline)):
+            replica = self._signed_replica(shard, purge_task.position)
             found += (await self._dispatcher.send_with(manifest, shard, replica, calls.VerifySlices, part)).leftovers
-        return verdict(debt, {"snapshot": found})
+        return verdict(purge_task, {"snapshot": found})
 
-    async def _still_gone(self, debt: Debt, baseline: Targets) -> Targets:
+    async def _still_gone(self, purge_task: PurgeTask, baseline: Targets) -> Targets:
         """The purge rightly leaves an id that has been posted again since the verifier's first look, even briefly."""
         kept, tenants = dict(baseline), self._state.tenants
         asked = {
             t: marked for t, marked in baseline.items() if marked and marked.gone_artifacts and not tenants[t].gone
         }
-        for tenant, seqnos in (await self._gone_artifacts(debt, asked)).items():
+        for tenant, seqnos in (await self._gone_artifacts(purge_task, asked)).items():
             keys = {key for key, seqno in seqnos.items() if seqno <= asked[tenant].gone_through}
             gone = b"".join(filter(keys.__contains__, unpack(asked[tenant].gone_artifacts)))
             kept[tenant] = replace(asked[tenant], gone_artifacts=gone)
@@ -202,45 +204,47 @@ class ArchiveCustodian:
     def _may_hold(self, shard: int) -> bool:
         return shard in self._archive.catalog.manifests or self._archive.site.holds_plain
 
-    async def _targets(self, debt: Debt) -> Targets:
+    async def _targets(self, purge_task: PurgeTask) -> Targets:
         """The signers are noted before the log is read, so that it has all that their purges took."""
-        signed = {tenant: self._other_shards(debt, tenant) for tenant in debt.erasures}
-        reached = await self._reached(debt) if self._may_hold(debt.shard) else {}
-        living = dict.fromkeys(tenant for tenant in debt.erasures if not self._state.tenants[tenant].gone)
-        artifacts = await self._gone_artifacts(debt, living) if self._may_hold(debt.shard) else {}
+        signed = {tenant: self._other_shards(purge_task, tenant) for tenant in purge_task.erasures}
+        reached = await self._reached(purge_task) if self._may_hold(purge_task.shard) else {}
+        living = dict.fromkeys(tenant for tenant in purge_task.erasures if not self._state.tenants[tenant].gone)
+        artifacts = await self._gone_artifacts(purge_task, living) if self._may_hold(purge_task.shard) else {}
 
         def of(tenant: bytes) -> calls.Targets:
             gone, keys = artifacts.get(tenant, {}), b"".join(reached.get(tenant, ()))
             through = max(gone.values(), default=0)
-            return calls.Targets(debt.tombstones(tenant), b"".join(gone), keys, signed[tenant], through)
+            return calls.Targets(purge_task.tombstones(tenant), b"".join(gone), keys, signed[tenant], through)
 
-        return {tenant: of(tenant) if tenant in living else None for tenant in debt.erasures}
+        return {tenant: of(tenant) if tenant in living else None for tenant in purge_task.erasures}
 
-    async def _reached(self, debt: Debt) -> dict[bytes, list[bytes]]:
-        """By tenant, packed keys that were logged as reached since its first erasure in the debt.
+    async def _reached(self, purge_task: PurgeTask) -> dict[bytes, list[bytes]]:
+        """By tenant, packed keys that were logged as reached since its first erasure in the purge task.
 
         What only later erasures have reached is left to their own purge, which counts it for their certificates.
         """
-        since = {t: min((asked.position for asked in debt.asked.get(t, ())), default=0) for t in debt.erasures}
+        since = {
+            t: min((asked.position for asked in purge_task.asked.get(t, ())), default=0) for t in purge_task.erasures
+        }
         positions, keys = self._logged.reaching(since, self._state.position), dict[bytes, list[bytes]]()
         async for [position] in paced(positions, 1):
             for command in self._logged.entry(position).commands:
                 if isinstance(command, c.LogReached) and position >= since.get(command.tenant, position + 1):
-                    is_first_shard = debt.shard == self._state.tenants[command.tenant].shards[0]
-                    if command.after < debt.position or command.is_rescued or not debt.asked:
+                    is_first_shard = purge_task.shard == self._state.tenants[command.tenant].shards[0]
+                    if command.after < purge_task.position or command.is_rescued or not purge_task.asked:
                         found = command.records + command.remote_records * is_first_shard
                         keys.setdefault(command.tenant, []).append(found)
         await self._await_bundle(max(positions, default=0))  # or a restore would lack both the row and its erasure
         return keys
 
-    async def _gone_artifacts(self, debt: Debt, tenants: Iterable[bytes]) -> dict[bytes, dict[bytes, int]]:
+    async def _gone_artifacts(self, purge_task: PurgeTask, tenants: Iterable[bytes]) -> dict[bytes, dict[bytes, int]]:
         """By tenant, with their seqnos."""
         if not (buckets := dict.fromkeys(tenants, 0)):
             return {}
-        replica = self._env.store_of(self._signed_replica(debt.shard, debt.position), debt.shard)
+        replica = self._env.store_of(self._signed_replica(purge_task.shard, purge_task.position), purge_task.shard)
         gone = {tenant: dict[bytes, int]() for tenant in buckets}
         while some := dict(islice(buckets.items(), TENANTS_A_CALL)):
-            call = calls.ListGoneArtifacts(debt.shard, self._state.position, some)
+            call = calls.ListGoneArtifacts(purge_task.shard, self._state.position, some)
             for tenant, page in (await self._env.net.call(replica, call, ASK_S)).items():
                 gone[tenant].update(zip(unpack(page.keys), page.seqnos, strict=True))
                 buckets[tenant] = page.next_bucket
@@ -258,10 +262,12 @@ class ArchiveCustodian:
         signed = [n for n in self._state.shards[shard].trusted if self._ledger.signed_through(n, shard) >= through]
         return signed[(shard + int(now_s())) % len(signed)] if signed else None
 
-    def _other_shards(self, debt: Debt, tenant: bytes) -> dict[int, str]:
-        """A replica of each that has signed for the tenant's part of the debt."""
-        owed = (batch.position for batch in self._ledger.tally.open.get(tenant, ()) if batch.position <= debt.position)
-        through, others = max(owed, default=0), set(self._state.tenants[tenant].shards) - {debt.shard}
+    def _other_shards(self, purge_task: PurgeTask, tenant: bytes) -> dict[int, str]:
+        """A replica of each that has signed for the tenant's part of the purge task."""
+        owed = (
+            batch.position for batch in self._ledger.tally.open.get(tenant, ()) if batch.position <= purge_task.position
+        )
+        through, others = max(owed, default=0), set(self._state.tenants[tenant].shards) - {purge_task.shard}
         return {shard: node for shard in others if (node := self._one_that_signed(shard, through))}
 
 
@@ -289,19 +295,19 @@ class EmptiedArchive:
         self._state, self._dispatcher, self._archive, self._taken = state, dispatcher, dispatcher.archive, taken
         self._is_swept = False
 
-    async def verify_from(self, debt: Debt) -> None:
+    async def verify_from(self, purge_task: PurgeTask) -> None:
         """Nothing may be left, whenever it came."""
 
-    async def purge(self, debt: Debt) -> None:
+    async def purge(self, purge_task: PurgeTask) -> None:
         if not self._is_swept:
             await together(*map(self._dispatcher.await_writers, shards := range(len(self._state.shards))))
             await self._archive.sweep(shards)
             self._is_swept = True
 
-    async def verify(self, debt: Debt, baseline: None) -> Clean | Leftovers:
+    async def verify(self, purge_task: PurgeTask, baseline: None) -> Clean | Leftovers:
         found = await verify.anything(self._archive.site, self._archive.secret)
         if not await heartbeats.is_in(self._archive.site, self._archive.heartbeat):
             raise ArchiveError(f"{self._archive.site.content.place} is empty, or no longer the same storage")
         if self._state.snapshots.taken != self._taken:
             raise Waiting("another snapshot has been begun")
-        return verdict(debt, {"snapshot": found})
+        return verdict(purge_task, {"snapshot": found})

@@ -174,8 +174,8 @@ class _Search:
         self._by_number: dict[int, tuple[bytes, ...]] = {}
         self._by_lineage: dict[Ref, set[bytes]] = {}
         self._open = [np.zeros(0, np.uint64)]  # the numbers of each file's records that can be read
-        self._keys = _Sieve(content.prefixes(b"".join(self._by_key)))
-        self._subjects = _Sieve(content.prefixes(b"".join(erased.tombstones)))
+        self._keys = _PrefixFilter(content.prefixes(b"".join(self._by_key)))
+        self._subjects = _PrefixFilter(content.prefixes(b"".join(erased.tombstones)))
 
     async def rows_of(self, site: Site, file: ContentFile, index: Index) -> list[int]:
         """Some may have lost their keys already. The files of records come first, and then `follow`."""
@@ -235,7 +235,7 @@ class _Search:
                 found.setdefault(ref, set()).update(*inherited)
 
 
-class _Sieve:
+class _PrefixFilter:
     """Remembers the low bits of some values, which rules out nearly all others in one array operation."""
 
     def __init__(self, values: NDArray[np.uint64]) -> None:

@@ -20,7 +20,7 @@ from efface.base.tasks import paced
 from efface.bundle.copies import Damaged
 from efface.cluster.control import local_log
 from efface.cluster.control.follower import StateFollower
-from efface.cluster.control.refills import is_lost
+from efface.cluster.control.reloads import is_lost
 from efface.cluster.control.upgrade import erased_before_upgrade
 from efface.engine.old_meta import has_old_meta
 from efface.shard.routing import MOVED, across_moves

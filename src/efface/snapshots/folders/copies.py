@@ -103,7 +103,7 @@ def _doubt(copy: Copy, today: ClusterState) -> str:
     if node not in own.nodes:
         return "its folder has no log that says whether it was in sync"
     is_current = copy.incarnation == _incarnation(copy.folder, copy.shard)
-    if not is_current or node not in own.shards[copy.shard].trusted or copy.shard in own.snapshots.refills:
+    if not is_current or node not in own.shards[copy.shard].trusted or copy.shard in own.snapshots.reloads:
         return "it was not in sync"
     # The log may be behind the files after a power cut, and lack the word that the replica was deleted.
     may_differ = copy.folder.was_doubted or node not in today.shards[copy.shard].holders

@@ -9,9 +9,9 @@ from itertools import count
 import apsw
 
 from efface.base.digests import Digests
-from efface.bundle.carbons import secret_from
 from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import TakenOver
+from efface.bundle.write_backups import secret_from
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog, Tombstones
 from efface.cluster.control.state import TERMS_LOST_AT_MOST, ClusterState
@@ -88,7 +88,9 @@ class Gathering:
             await site.leave_marker(site.new_marker())  # or the new nodes would take the places for empty mount points
             name = self._state.snapshots.archive or remains.catalog.archive or f"{CONTENT}{secrets.token_hex(8)}"
             catalog = Catalog(name, site.credentials, remains.catalog.turn, log=[] if drill else remains.catalog.log)
-            catalog.carbon_secrets = [] if drill else [secret_from(remains.secret), *remains.catalog.carbon_secrets]
+            catalog.write_backup_secrets = (
+                [] if drill else [secret_from(remains.secret), *remains.catalog.write_backup_secrets]
+            )
             stored = await site.bundle.get(HEAD)
             archive = Archive(site, new_key(), catalog, stored.tag if stored else None)
         if not drill and await remains.log.read() != remains.tail:  # after the head was read, which a later one writes
@@ -100,7 +102,7 @@ class Gathering:
         state, counts = self._state, Counter[str]()
         earlier = [await self._remains.section(shard) for shard in range(len(state.shards)) if self._base]
         fresh = count(((state.last_term + TERMS_LOST_AT_MOST - 1) << TERM_SHIFT) + 1)  # the restore skips this term
-        posts = {shard: await last_posts(self._remains.places, shard) for shard in state.bundle.binders}
+        posts = {shard: await last_posts(self._remains.places, shard) for shard in state.bundle.manifests}
         for key, tenant in state.tenants.items():
             if tenant.gone:
                 continue

@@ -24,7 +24,7 @@ class Past:
         self.state = state = ClusterState()
         self.ranges = defaultdict[bytes, dict[int, Tenant]](dict)  # each tenant as it was, by its `flipped_at`
         self.pieced: set[int] = set()  # the shards that went on from parts of copies, and so may lack any record
-        self._logged, self._refills = logged, list[c.GiveUp]()
+        self._logged, self._reloads = logged, list[c.GiveUp]()
         self._forgotten_at = defaultdict[bytes, dict[int, int]](dict)  # by tenant and position: the last term then
         for entry in log.entries(0):
             state.position = entry.position
@@ -36,7 +36,7 @@ class Past:
         state = self.state
         match command:
             case c.Restored():
-                for earlier in self.ranges, self.pieced, self._refills, self._forgotten_at:
+                for earlier in self.ranges, self.pieced, self._reloads, self._forgotten_at:
                     earlier.clear()
                 for key in state.tenants:
                     self._note_ranges(key)
@@ -47,18 +47,18 @@ class Past:
             case c.Salvage() if command.shard not in state.losses.reloading:
                 self.pieced.add(command.shard)
             case c.GiveUp():
-                self._refills.append(command)
-                self._note_partial_refills()
+                self._reloads.append(command)
+                self._note_partial_reloads()
             case c.SnapshotsDamaged():  # a load that meets damage may end before the log says so
-                self._note_partial_refills()
+                self._note_partial_reloads()
 
     def _note_ranges(self, key: bytes) -> None:
         if (tenant := self.state.tenants.get(key)) and tenant.shards:
             self.ranges[key].setdefault(tenant.flipped_at, replace(tenant))
 
-    def _note_partial_refills(self) -> None:
+    def _note_partial_reloads(self) -> None:
         damaged = {name for name, snapshot in self.state.snapshots.by_id.items() if snapshot.damage}
-        self.pieced.update(each.shard for each in self._refills if each.copies or each.snapshot in damaged)
+        self.pieced.update(each.shard for each in self._reloads if each.copies or each.snapshot in damaged)
 
     def is_redacted_key(self, tenant: bytes, key: bytes) -> bool:
         """Whether a redaction has given it to its record, or is staged, and so has linked it to the record's id."""

@@ -1,29 +1,51 @@
-"""The posts that have replaced an artifact, as the bundle's facts have them. Old folders may lack such a post."""
+"""The posts that have replaced an artifact, as the bundle's recovery records have them.
+
+Old folders may lack such a post.
+"""
 
 from efface.base.tasks import paced, together
 from efface.bundle.entries import unfolded
-from efface.bundle.facts import PARALLEL, Binder, Did, Facts, read_binder, sheet_of
 from efface.bundle.recovery_log.reading import shard_entries
-from efface.bundle.sheets import facts_in, open_sheet
+from efface.bundle.recovery_records import (
+    PARALLEL,
+    Did,
+    RecoveryManifest,
+    RecoveryRecords,
+    read_manifest,
+    recovery_segment_of,
+)
+from efface.bundle.recovery_segments import open_recovery_segment, recovery_records_in
 from efface.bundle.tail import Bundle
 
 
 async def last_posts(places: list[Bundle], shard: int) -> dict[bytes, int]:
-    """Their seqnos, by the artifacts' keys. The restore has already said if any facts are lost."""
+    """Their seqnos, by the artifacts' keys. The restore has already said if any recovery records are lost."""
     bundle, entries = places[0], await shard_entries(places, shard)
-    binder = (await read_binder(bundle, shard, bundle.store.get))[0] or Binder()
+    manifest = (await read_manifest(bundle, shard, bundle.store.get))[0] or RecoveryManifest()
     posts = dict[bytes, int]()
 
-    def note(facts: Facts) -> None:
-        for fact in (fact for some in facts.values() for fact in some if fact.did is Did.REPLACE_ARTIFACT):
-            posts[fact.key] = max(fact.order[0], posts.get(fact.key, 0))
+    def note(recovery_records: RecoveryRecords) -> None:
+        for recovery_record in (
+            recovery_record
+            for some in recovery_records.values()
+            for recovery_record in some
+            if recovery_record.did is Did.REPLACE_ARTIFACT
+        ):
+            posts[recovery_record.key] = max(recovery_record.order[0], posts.get(recovery_record.key, 0))
 
     async def read(key: bytes) -> None:
-        if (rows := open_sheet(key, binder.checked(key, await bundle.store.get(sheet_of(shard, key))))) is not None:
-            note(facts_in(rows[rows["did"] == Did.REPLACE_ARTIFACT]))
+        if (
+            rows := open_recovery_segment(
+                key, manifest.checked(key, await bundle.store.get(recovery_segment_of(shard, key)))
+            )
+        ) is not None:
+            note(recovery_records_in(rows[rows["did"] == Did.REPLACE_ARTIFACT]))
 
-    for facts in binder.recent, *(each.facts for each in (await unfolded(entries, binder)).changes):
-        note(facts)
-    async for some in paced(binder.sheets, PARALLEL):
+    for recovery_records in (
+        manifest.recent,
+        *(each.recovery_records for each in (await unfolded(entries, manifest)).changes),
+    ):
+        note(recovery_records)
+    async for some in paced(manifest.recovery_segments, PARALLEL):
         await together(*map(read, some))
     return posts

@@ -15,7 +15,7 @@ from efface.engine.door import Door, artifact_stub, record_stub
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.namesakes import Namesakes
 from efface.engine.traces import Traces
-from efface.shard.refilling import as_owned
+from efface.shard.reloading import as_owned
 from efface.snapshots.folders.merging import Choices
 from efface.snapshots.folders.sources import Source
 

@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from efface.base.digests import DIGEST_BYTES
-from efface.base.items import Body, Head, Item, Kind, artifact_detail, has_words, outline_of, vacant_outline
+from efface.base.items import Body, Head, Item, Kind, artifact_detail, has_words, outline_of, placeholder_outline
 from efface.bundle.copies import Damaged
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
@@ -256,7 +256,7 @@ def inspect(file: ContentFile, data: bytes) -> Inspection:
 def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterator[Item | None]:
     """The items of the wanted rows, and None for each that is damaged.
 
-    Of an erased one comes its outline if that is left, or else its purged head, with a vacant outline if it
+    Of an erased one comes its outline if that is left, or else its purged head, with a placeholder outline if it
     awaits a lost post. A damaged one's outline comes too.
     """
     heads = _heads(file, data, index := _index(file, data)[0])[0]
@@ -280,7 +280,7 @@ def unpack(file: ContentFile, data: bytes, wanted: NDArray[np.bool_]) -> Iterato
                 yield to_rebuild(heads[row], _decode_body(outline))
             elif whole is not None:
                 post = index.superseded.get(row)
-                yield Item(stub_of(heads[row]).head, vacant_outline(post) if post else None)
+                yield Item(stub_of(heads[row]).head, placeholder_outline(post) if post else None)
             elif heads[row].sources:
                 yield lineage_only(heads[row])
 

@@ -20,7 +20,7 @@ from typing import NoReturn
 
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
-from efface.bundle import facts, succession
+from efface.bundle import recovery_records, succession
 from efface.bundle.recovery_log import gate, reading, segments
 from efface.bundle.stores.objects import (
     BALLAST,
@@ -34,9 +34,9 @@ from efface.bundle.stores.objects import (
 )
 from efface.bundle.tail import PARTS, Bundle, Tail
 from efface.cluster.control import commands as c
-from efface.cluster.control.carbons import archive_for
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import ArchiveMove
+from efface.cluster.control.write_backups import archive_for
 from efface.snapshots import heartbeats
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD, KEY_FOLDERS, Head
@@ -114,7 +114,7 @@ class ArchiveMover:
             elif stage == "switching" and move.abandon:
                 async with unless_hung(target.stores, marker):
                     done.marker = await self._take_along(name, move)
-                    done.leaves_versions = self._leaves_carbons(target) or await self._leaves_versions(target)
+                    done.leaves_versions = self._leaves_write_backups(target) or await self._leaves_versions(target)
                     await self._abandon_bundle(move)
                 await self._require_unreplaced()  # a restore that claims later finds that the bundle is disowned
             elif stage == "switching":
@@ -135,13 +135,13 @@ class ArchiveMover:
         source, target = self._sites.at(), self._sites.at(move.target)
         keeps = move.salvages and bool(self._snapshots.kept)
         confirm = partial(self._require_stage, move, "switching")
-        if move.salvages and not keeps:  # first, since the facts need room too
+        if move.salvages and not keeps:  # first, since the recovery records need room too
             await clear_unfinished(target, source.stores, self._snapshots.archive, name, confirm)
         try:
             async with unless_hung(source.stores, f"moves/{name}"):
                 if keeps:
                     await salvage(self._follower, self._copies, source, target, name, confirm)
-                await self._salvage_facts(move, target)
+                await self._salvage_recovery_records(move, target)
                 if keeps:
                     await source.require_marker(self._snapshots.marker)
         except ArchiveError as error:
@@ -159,8 +159,8 @@ class ArchiveMover:
                     left, in_use = self._sites.at(earlier.target), (*source.stores, *target.stores)
                     await clear_unfinished(left, in_use, self._snapshots.archive, name, confirm)
 
-    async def _salvage_facts(self, move: ArchiveMove, target: Site) -> None:
-        """Where the gate cannot be closed, no sheet can be added or purged either."""
+    async def _salvage_recovery_records(self, move: ArchiveMove, target: Site) -> None:
+        """Where the gate cannot be closed, no recovery segment can be added or purged either."""
         source, known = self._sites.at().bundle, self._state.bundle
         if not self._moves_tail(target):
             return
@@ -169,10 +169,10 @@ class ArchiveMover:
         if move.salvages or (tail and tail.origin == known.origin):
             await self._require_stage(move, "switching")
             async with _if_it_answers():
-                await facts.close(source, known.generation, self._state.position)
+                await recovery_records.close(source, known.generation, self._state.position)
                 await self._close_log(source, self._state.position)
             readable = forgiving(source, self._snapshots.marker, set()) if move.salvages else source
-            await facts.copy(readable, target.bundle)  # the primaries save again what is missing there
+            await recovery_records.copy(readable, target.bundle)  # the primaries save again what is missing there
             await reading.copy(readable, target.bundle)
 
     async def _close_log(self, store: ObjectStore, position: int) -> None:
@@ -223,7 +223,7 @@ class ArchiveMover:
             await verify.own_files(replace(source, plain=has_plain), archive.catalog.archive)
         await self._require_tail(source, target)
         if await self._leaves_versions(target):
-            await _require_no_history(source.bundle, facts.FOLDER)
+            await _require_no_history(source.bundle, recovery_records.FOLDER)
         await self._require_distinct(source, target)
         async with limited(target.stores):
             await self._election.prove_shared(marker, move.target)
@@ -299,7 +299,7 @@ class ArchiveMover:
         if not ours.issuperset(await store.names(MARKERS)) or (noted and noted.origin != self._state.bundle.origin):
             raise ArchiveError(f"{store.place} holds another cluster's backups; give a place of its own")
 
-    def _leaves_carbons(self, target: Site) -> bool:
+    def _leaves_write_backups(self, target: Site) -> bool:
         """Where no marker has the abandoned bundle listed."""
         return self._moves_tail(target) and not self._snapshots.marker and bool(archive_for(self._state))
 
@@ -308,7 +308,7 @@ class ArchiveMover:
         if self._moves_tail(target) and not self._snapshots.marker:
             async with _if_it_answers():
                 try:
-                    await self._sites.at().bundle.require_no_history(facts.FOLDER)
+                    await self._sites.at().bundle.require_no_history(recovery_records.FOLDER)
                 except Unfit:
                     return True
         return False
@@ -374,18 +374,18 @@ class ArchiveMover:
             await self._require_stage(move, "switching")
             if not move.abandon:  # which has copied what it could
                 await source.require()
-                await facts.close(source.store, self._state.bundle.generation, began)
+                await recovery_records.close(source.store, self._state.bundle.generation, began)
                 await self._close_log(source.store, began)
                 await self._close_log(target.bundle, began)
-                await facts.copy(source.store, target.bundle)
+                await recovery_records.copy(source.store, target.bundle)
                 await reading.copy(source.store, target.bundle)
             await succession.move(source, target.bundle, confirm)
             if move.abandon or not self._snapshots.marker:  # else the snapshots need them if the new place is lost
-                await self._delete_facts(move, "switching", source.store)
+                await self._delete_recovery_records(move, "switching", source.store)
 
-    async def _delete_facts(self, move: ArchiveMove, stage: c.MoveStage, store: ObjectStore) -> None:
+    async def _delete_recovery_records(self, move: ArchiveMove, stage: c.MoveStage, store: ObjectStore) -> None:
         """It is done again after the switch, since a primary writes to a bucket before it looks at the gate."""
-        names = [*await facts.names_in(store), *await segments.names_in(store)]
+        names = [*await recovery_records.names_in(store), *await segments.names_in(store)]
         await self._require_stage(move, stage)
         await store.delete(list(map(str, names)))
 
@@ -439,7 +439,7 @@ class ArchiveMover:
                     ours = filter(here.is_own_marker, await store.names(MARKERS))
                     await store.delete([name for name in ours if name not in self._snapshots.abandoned])
                     if store is left.bundle:
-                        await self._delete_facts(move, "clearing", store)
+                        await self._delete_recovery_records(move, "clearing", store)
         if not archive:
             return
         if move.failure:  # the copied content may have filled a disk that the bundle shares
@@ -471,8 +471,8 @@ class ArchiveMover:
         await store.swap(HEAD, signpost.encode(), old.tag if old else None)
         await _require_no_history(store, HEAD)
         if not move.failure:
-            await self._delete_facts(move, "clearing", store)
-            await _require_no_history(store, facts.FOLDER)
+            await self._delete_recovery_records(move, "clearing", store)
+            await _require_no_history(store, recovery_records.FOLDER)
         await self._discard_keys(move, store)
         await self._discard(move, store, [self._snapshots.marker, heartbeats.name_of(signpost.cluster)])
 

@@ -10,10 +10,10 @@ from efface.base.errors import Unavailable
 from efface.base.tasks import attempt_all, now_s, together
 from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.control import commands as c
-from efface.cluster.control import ranges, refills
+from efface.cluster.control import ranges, reloads
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import without
-from efface.cluster.control.snapshots import Refill
+from efface.cluster.control.snapshots import Reload
 from efface.shard.calls import Probe
 from efface.snapshots import calls
 from efface.snapshots.dispatch import Dispatcher
@@ -76,42 +76,42 @@ class Loader:
         if len(members) >= state.min_disks:
             await self._follower.propose(c.Configure(number, shard.epoch, members[0], members, (), members))
 
-    async def refill(self, number: int, refill: Refill) -> None:
+    async def reload(self, number: int, reload: Reload) -> None:
         """Each replica of a shard that was given up is filled by itself, since none can copy to another yet."""
 
         async def fill(node: str) -> None:
             while not self._is_filled(number, node):
                 await self._step(number, node)
 
-        if not refill.is_loaded:
+        if not reload.is_loaded:
             await together(*map(fill, self._state.shards[number].members))
-        if self._moved_to(number, refill):
-            if not refill.is_loaded:
-                await self._follower.propose(c.Refilled(number, refill.position, lacks_moved=True))
-            await self._load_moved(number, refill)
-        shard, loaded = self._state.shards[number], self._state.snapshots.by_id[refill.snapshot]
-        if (older := refills.fallback(self._state, number, loaded)) is not None:
+        if self._moved_to(number, reload):
+            if not reload.is_loaded:
+                await self._follower.propose(c.Reloaded(number, reload.position, lacks_moved=True))
+            await self._load_moved(number, reload)
+        shard, loaded = self._state.shards[number], self._state.snapshots.by_id[reload.snapshot]
+        if (older := reloads.fallback(self._state, number, loaded)) is not None:
             now_ms, is_lossless = self._env.wall_ms(), number in self._state.losses.unproven
             again = c.GiveUp(
                 number, shard.epoch, shard.wanted, older, "cluster", shard.members, "", now_ms, is_lossless
             )
             await self._follower.propose(again, c.Uncompared(number, shard.unmerged))
             raise Unavailable(f"shard {number} begins again, since its snapshot is damaged")
-        await self._follower.propose(c.Refilled(number, refill.position))
+        await self._follower.propose(c.Reloaded(number, reload.position))
 
-    def _moved_to(self, number: int, refill: Refill) -> list[tuple[bytes, int]]:
+    def _moved_to(self, number: int, reload: Reload) -> list[tuple[bytes, int]]:
         """The slices, by tenant and shard, whose files in the snapshot may hold records that are now this shard's."""
         slices = []
-        for key, (starts, owners) in self._state.snapshots.by_id[refill.snapshot].ranges.items():
+        for key, (starts, owners) in self._state.snapshots.by_id[reload.snapshot].ranges.items():
             if not (tenant := self._state.tenants[key]).gone:
                 slices += [(key, source) for source in ranges.former_owners(tenant, number, starts, owners)]
         return slices
 
-    async def _load_moved(self, number: int, refill: Refill) -> None:
-        for tenant, source in self._moved_to(number, refill):
+    async def _load_moved(self, number: int, reload: Reload) -> None:
+        for tenant, source in self._moved_to(number, reload):
             if (tenant, source) not in self._taken:
                 async with self._dispatcher.archive.turns[source]:  # or a purge might replace the keys that it reads
-                    fields = self._number, tenant, number, refill.position
+                    fields = self._number, tenant, number, reload.position
                     await self._dispatcher.send(source, self._env.node, calls.LoadMoved, *fields)
                 self._taken.add((tenant, source))
 

@@ -35,9 +35,9 @@ from efface.bundle.tail import Tail
 from efface.cluster.bundling.union import ForeignLog
 from efface.cluster.control import commands as c
 from efface.cluster.control.admissions import entrusting
-from efface.cluster.control.carbons import archive_for
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.state import ClusterState
+from efface.cluster.control.write_backups import archive_for
 from efface.erasure.audit import BY_RECOVERY_KEY
 from efface.erasure.ledger import Ledger, Tally
 from efface.erasure.ledger_store import LedgerStore
@@ -47,7 +47,7 @@ from efface.snapshots.folders.inputs import BUNDLE, Inputs
 from efface.snapshots.folders.places import open_remains, require_no_snapshots
 from efface.snapshots.restore import doubts, drill, liveness, seed
 from efface.snapshots.restore.checking import Findings, check
-from efface.snapshots.restore.lost_facts import doubt_of_facts
+from efface.snapshots.restore.lost_recovery_records import doubt_of_recovery_records
 from efface.snapshots.restore.remains import Pages, Remains
 from efface.snapshots.restore.unlogged import gained_subjects
 from efface.snapshots.section import Section
@@ -87,7 +87,7 @@ class Survey:
     folders: Examination | None = None
     doubt: str = ""  # what rests on the operator's word
     caveat: str = ""  # a doubt that needs no word
-    keeps_carbons: bool = False  # the bundle's copies of writes are added to the snapshot
+    keeps_write_backups: bool = False  # the bundle's copies of writes are added to the snapshot
 
 
 @dataclass(frozen=True)
@@ -129,11 +129,11 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
         snapshot = _choose(restorable, source.snapshot, remains)
     else:
         require_no_snapshots(source.folders, remains)
-        return Survey(remains, "", {}, [], False, scratch, keeps_carbons=_has_carbons(source, remains))
+        return Survey(remains, "", {}, [], False, scratch, keeps_write_backups=_has_write_backups(source, remains))
     encrypts = "encrypt" not in remains.state.settings.values and await _has_only_sealed_files(remains)
     found = Survey(remains, snapshot, restorable, await gained_subjects(remains, snapshot), encrypts, scratch)
     is_latest = snapshot in current and snapshot in (_choose(current, None, remains), [*current][-1])
-    return replace(found, keeps_carbons=is_latest and _has_carbons(source, remains))
+    return replace(found, keeps_write_backups=is_latest and _has_write_backups(source, remains))
 
 
 def _mirrors_of(source: Source) -> list[str]:
@@ -141,8 +141,8 @@ def _mirrors_of(source: Source) -> list[str]:
     return parse_settings({"bundle_mirrors": ",".join(places)}).mirrors
 
 
-def _has_carbons(source: Source, remains: Remains) -> bool:
-    """Folders from both sides of a loss are merged under new numbers, which the carbons' artifacts would not cite."""
+def _has_write_backups(source: Source, remains: Remains) -> bool:
+    """Folders from both sides of a loss are merged under new numbers, which backed-up artifacts would not cite."""
     may_be_forked = source.folders and remains.state.losses.any_since_restore
     has_key = remains.state.snapshots.marker  # the recovery key opens it only through the archive's head
     return bool(has_key and archive_for(remains.state) and remains.bundled_through and not may_be_forked)
@@ -182,7 +182,7 @@ async def doubt_of(source: Source, found: Survey) -> str:
         or await doubts.of_bundle(remains, is_destroyed and not (remains.tail and remains.tail.home))
         or doubts.of_recovery_log(remains)
         or doubts.of_release(remains)
-        or await doubt_of_facts(remains, found.folders.copies if found.folders else None)
+        or await doubt_of_recovery_records(remains, found.folders.copies if found.folders else None)
     )
 
 
@@ -225,7 +225,7 @@ async def restore(
     findings: Findings | None
     with tempfile.TemporaryFile() as log_file:  # the log holds no personal data
         if mode == "drill":
-            found = replace(_examined(source, await survey(source, log_file)), keeps_carbons=False)
+            found = replace(_examined(source, await survey(source, log_file)), keeps_write_backups=False)
             secret, tail, findings = await _export(root, settings, source, found, log_file)
         else:
             tail, findings, first = await _shut_out(root, source, mode == "take over")
@@ -436,7 +436,15 @@ def _founding(
     commands: list[c.Command] = [
         *([c.SeedSettings("", {"encrypt": True})] if found.has_unlogged_encrypt else []),
         c.Restored(
-            *nodes, found.snapshot, kept, marker, is_drill, abandons_ms, is_on_trust, overlooked, found.keeps_carbons
+            *nodes,
+            found.snapshot,
+            kept,
+            marker,
+            is_drill,
+            abandons_ms,
+            is_on_trust,
+            overlooked,
+            found.keeps_write_backups,
         ),
         c.ClaimBundle(tail.origin, tail.generation),
         *entrusting(first, state.admissions),

@@ -288,7 +288,7 @@ class _Draft:
 
 
 def _claim_current(file: ContentFile, found: Inspection, progress: Progress, live: Live) -> bytes | None:
-    """An item keeps its seqno when it dies, and when a refill leaves only its remote record. So that is not enough."""
+    """An item keeps its seqno when it dies, and when a reload leaves only its remote record. So that is not enough."""
     held, outlines = file.tree.held().tolist(), set(found.index.outlines)
     current = np.zeros(file.tree.rows, np.bool_)
     for row, head in enumerate(found.heads):

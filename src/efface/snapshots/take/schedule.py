@@ -21,7 +21,10 @@ def due(snapshots: Snapshots, settings: Settings, since_last_s: float, now_ms: i
 
 
 def interim(snapshots: Snapshots, now_ms: int) -> list[c.Command]:
-    """For carbons that need a snapshot. None is begun while deleting every snapshot may be the operator's way out."""
+    """For write backups that need a snapshot.
+
+    None is begun while deleting every snapshot may be the operator's way out.
+    """
     if snapshots.taking or snapshots.restoring or snapshots.moving or snapshots.trouble:
         return []
     failed = [one for one in _unsound(snapshots) if one.is_interim]

@@ -1,4 +1,4 @@
-"""What all commands share. A command is stored as an array that starts with its class's name."""
+"""What all commands share. A command is stored as an array that starts with its tag, or else its class's name."""
 
 from functools import cache
 from typing import ClassVar

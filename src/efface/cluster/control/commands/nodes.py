@@ -3,6 +3,8 @@
 # ruff: noqa: RUF012  # msgspec copies an empty default for each instance
 from typing import Annotated, ClassVar, Literal
 
+from msgspec import field
+
 from efface.base.config.settings import Admission, Authority, Member
 from efface.base.versions import since
 from efface.cluster.control.commands.base import Base
@@ -24,8 +26,9 @@ class Restarted(Base):
     unvouched: bool = False  # it starts with a bare majority, so nobody can say that its disk is current
     is_blank: bool = False  # its disk is another, or its folder of replicas is gone, so what it `lacks` is lost
     lacks: tuple[int, ...] = ()  # the shards of which it has no file
-    stamp: int = 0  # that its disk came with
-    lost_stamp: int = 0  # if that is another disk: the last that was heard from the one before
+    rollback_counter: int = field(name="stamp", default=0)  # that its disk came with
+    # If that is another disk: the last that was heard from the one before.
+    lost_counter: int = field(name="lost_stamp", default=0)
     trusted: bool = False  # on the operator's word, so the writes that only newer disks had are lost
     proven_through: int = 0  # if trusted: a position up to which every erasure has all its receipts
     release: str = ""

@@ -2,6 +2,8 @@
 
 from typing import ClassVar, NamedTuple
 
+from msgspec import field
+
 from efface.base.config.settings import Member
 from efface.cluster.control.commands.base import Base
 
@@ -27,8 +29,11 @@ class Bundled(Base):
     position: int
 
 
-class BinderMade(Base):
-    """The bundle has a binder of this shard's facts (bundle/facts.py). From now on, one that is missing is lost."""
+class RecoveryManifestMade(Base, tag="BinderMade"):
+    """The bundle has this shard's recovery manifest (bundle/recovery_records.py).
+
+    From now on, one that is missing is lost.
+    """
 
     shard: int
     count: int = 0  # and one with a lower count is an old copy
@@ -41,12 +46,13 @@ class BundleAdopted(Base):
     is_on_trust: bool  # only the operator's word says that no erasure is forgotten
 
 
-class BinderKey(Base):
-    """The shard's primary signs its binder and entries with this key, whose private half is only in its memory."""
+class RecoveryManifestKey(Base, tag="BinderKey"):
+    """The shard's primary signs its recovery manifest and entries with this key, which only its memory holds."""
 
     shard: int
     key: bytes
-    found: bytes  # the key under which the binder last took in entries, if that is known. No earlier one counts
+    # The key under which the recovery manifest last took in entries, if that is known. No earlier one counts.
+    found: bytes
 
 
 class SetMirrors(Base):
@@ -60,18 +66,21 @@ class SetMirrors(Base):
 
 
 class EntryKey(Base):
-    """The public key that the shard's entries in the recovery log are sealed to. Its binder has the private half."""
+    """The public key that the shard's entries in the recovery log are sealed to.
+
+    Its recovery manifest has the private half.
+    """
 
     shard: int
     public: bytes
-    replaces: bytes  # or a proposal that lands late would bring back a key that the binder has dropped
+    replaces: bytes  # or a proposal that lands late would bring back a key that the recovery manifest has dropped
 
 
 class Saved(NamedTuple):
     """How far a primary has come in the bundle, in its term."""
 
     entry: int = 0  # with all before it
-    binder: int = 0  # its count
+    manifest: int = 0  # its count
 
     def joined(self, other: "Saved") -> "Saved":
         return Saved(*map(max, self, other))
@@ -94,7 +103,7 @@ class SetWitness(Base):
 
 
 class ForgetWitnesses(Base):
-    """Those of earlier terms. The binder has all their writes again, and its count is logged."""
+    """Those of earlier terms. The recovery manifest has all their writes again, and its count is logged."""
 
     since: ClassVar[int] = 7
     shard: int
@@ -167,15 +176,16 @@ class Restored(Base):
     abandons_ms: int = 0  # when the lost cluster's archive was given up, if the restore's places do not hold it
     is_on_trust: bool = False  # only the operator's word says that no erasure is forgotten, and no old node serves
     overlooked: tuple[str, ...] = ()  # the abandonments that the operator has noted and this log lacks, with its own
-    keeps_carbons: bool = False  # the writes since the snapshot come back from the bundle, as after a give-up
+    # The writes since the snapshot come back from the bundle, as after a give-up.
+    keeps_write_backups: bool = field(name="keeps_carbons", default=False)
 
 
 RecoveryCommand = (
     ShareBundle
     | ClaimBundle
     | Bundled
-    | BinderMade
-    | BinderKey
+    | RecoveryManifestMade
+    | RecoveryManifestKey
     | EntryKey
     | SetWitness
     | ForgetWitnesses

@@ -1,5 +1,7 @@
 """Commands that change a shard's replicas, and bring a lost shard back."""
 
+from msgspec import field
+
 from efface.cluster.control.commands.base import Base
 from efface.proof.receipt import Receipt
 
@@ -15,7 +17,8 @@ class Configure(Base):
     suspect: tuple[str, ...]
     learners: tuple[str, ...] = ()  # those of `joining` for which no write waits
     nbytes: int = 0  # the size of a copy, if the proposer knows it
-    cramped: tuple[str, ...] | None = None  # see `Shard`; None leaves them as they are
+    # See `Shard`; None leaves them as they are.
+    out_of_space: tuple[str, ...] | None = field(name="cramped", default=None)
 
 
 class Suspect(Base):
@@ -44,11 +47,11 @@ class GiveUp(Base):
     by: str
     copies: tuple[str, ...] = ()  # holders that are up, whose copies are kept and merged
     request: str = ""  # what all tries of the operator's call share
-    damage_found_ms: int = 0  # if it follows a refill whose snapshot was damaged: when
+    damage_found_ms: int = 0  # if it follows a reload whose snapshot was damaged: when
     is_lossless: bool = False  # no operator has accepted a loss, so the shard serves only if it proves whole
 
 
-class Regroup(Base):
+class MergePartial(Base, tag="Regroup"):
     """The shard's trusted replicas are away. These nodes are merged, if between them they have all its writes."""
 
     shard: int
@@ -64,7 +67,7 @@ class Emptied(Base):
     node: str
 
 
-class Refilled(Base):
+class Reloaded(Base, tag="Refilled"):
     """Every replica of a shard that was given up has been loaded from the snapshot, or there is none to load."""
 
     shard: int
@@ -128,9 +131,9 @@ ShardCommand = (
     | Suspect
     | Want
     | GiveUp
-    | Regroup
+    | MergePartial
     | Emptied
-    | Refilled
+    | Reloaded
     | NightsDone
     | Aged
     | Release

@@ -25,7 +25,7 @@ class TakeSnapshot(Base):
     id: str
     at_ms: int
     by: str | None  # None: the schedule
-    is_interim: bool = False  # it is for the carbons' sake, and neither puts off nor pushes out a scheduled one
+    is_interim: bool = False  # it is for the sake of write backups, and neither puts off nor pushes out a scheduled one
 
 
 class EndSnapshot(Base):
@@ -52,23 +52,23 @@ class RekeyArchive(Base):
     secret: str
 
 
-class CarbonKey(Base):
-    """The public key that carbons are sealed to, so that no write needs the snapshots' key itself."""
+class WriteBackupKey(Base, tag="CarbonKey"):
+    """The public key that write backups are sealed to, so that no write needs the snapshots' key itself."""
 
     secret: str  # the name of that key
     public: bytes  # empty if it was lost before any was logged
 
 
-class CarbonsBegun(Base):
-    """The shard's carbons have every write that a snapshot with this number, or a higher one, may lack."""
+class WriteBackupsBegun(Base, tag="CarbonsBegun"):
+    """The shard's write backups have every write that a snapshot with this number, or a higher one, may lack."""
 
     shard: int
     marker: str  # of the archive. It does nothing if that has been replaced
     builds_on: int  # 0 if they need no snapshot
 
 
-class CarbonsBuildOn(Base):
-    """A primary is about to drop the carbons of writes that the snapshot with this number has."""
+class WriteBackupsBuildOn(Base, tag="CarbonsBuildOn"):
+    """A primary is about to drop the backups of writes that the snapshot with this number has."""
 
     number: int
 
@@ -135,7 +135,8 @@ class AdvanceArchiveMove(Base):
     spares: bool = False  # the places that it would abandon for others are sound: it goes on as a plain move
     salvages: bool = False  # they can only be read: `switching` is to copy the snapshots from them
     marker: str = ""  # of the copy that `switching` has made. The snapshots stay
-    leaves_versions: bool = False  # the bundle that it abandons keeps carbons, or old versions of its facts
+    # The bundle that it abandons keeps write backups, or old versions of its recovery records.
+    leaves_versions: bool = False
 
 
 class ArchiveTrouble(Base):
@@ -169,9 +170,9 @@ SnapshotCommand = (
     | DeleteSnapshot
     | OpenArchive
     | RekeyArchive
-    | CarbonKey
-    | CarbonsBegun
-    | CarbonsBuildOn
+    | WriteBackupKey
+    | WriteBackupsBegun
+    | WriteBackupsBuildOn
     | CloseArchive
     | AbandonArchive
     | ArchiveCommitted
