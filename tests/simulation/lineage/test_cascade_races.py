@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from efface.api import schemas as s
 from efface.shard import calls
-from efface.shard.jobs import deleting
+from efface.shard.jobs import cascading, deleting
 from efface.shard.spread import handover, remote_parents
 from efface.snapshots.take import saving
 from tests.simulation.bundling import Backup
@@ -266,3 +266,24 @@ async def test_a_snapshot_ends_though_new_records_keep_going_with_cascades(shop)
     await asyncio.sleep(0.5)
     with patch.object(saving._Step, "write_dependent", as_in_a_large_slice):
         assert await within(15, shop.world.spawn(shop.snapshot()).done), f"after {next(steps)} steps"
+
+
+@simulated(shards=3)
+async def test_a_record_may_move_away_while_other_shards_are_told_of_its_cascade(shop):
+    await quoted(shop, is_remote=True)
+    names = [f"ticket {number}" for number in range(30)]
+    await shop.store(*(record(name, "ticket") for name in names))
+    await shop.store(answer("of all", *names))
+    ask_each, has_moved = cascading.ask_each, asyncio.Event()
+
+    async def slowly(*given):
+        await ask_each(*given)
+        await has_moved.wait()
+
+    with patch.object(cascading, "ask_each", slowly):
+        await shop.store(*map(deletion, names))
+        await asyncio.sleep(2)
+        await shop.spread(3)
+        await asyncio.sleep(5)
+        has_moved.set()
+    await only_found(shop, "old")

@@ -159,7 +159,7 @@ async def note_cascades(primary: Primary, call: NoteCascades) -> None:
 
 
 async def _clear(primary: Primary, tenant: bytes, versions: dict[bytes, int], **marks: bool) -> None:
-    """Unless a record has been deleted anew. One that is being moved takes its marks along."""
+    """Unless a record has been deleted anew. One that is moved takes its marks along, and may leave no body."""
     slice_ = primary.slice(tenant)
 
     def weight_of(key: bytes) -> int:
@@ -170,7 +170,7 @@ async def _clear(primary: Primary, tenant: bytes, versions: dict[bytes, int], **
         cleared = [
             with_cascade(item, cascade._replace(**marks))
             for item in (slice_.stored(key) for key in keys if slice_.catalog.alive(key) and _is_ours(slice_, key))
-            if (cascade := cascade_in(item)) and cascade.version == versions[item.head.key]
+            if item.body and (cascade := cascade_in(item)) and cascade.version == versions[item.head.key]
         ]
         if cleared:
             changes.store(primary, primary.slice(tenant), cleared)
