@@ -712,6 +712,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 
 ## A rule was too wide
 
+- [The audit took an artifact for an orphan while its source was on its way](audit_killed_artifact_before_its_source_came.md)
 - [One slow erasure made searches dearer for a second](slow_erasure_shortens_batches.md)
 - [A move that was tried in an outage of the bundle stopped all erasures](move_in_outage_stops_erasures.md)
 - [A restored cluster took no snapshot in a place that it had abandoned earlier](bundle_back_after_restore.md)

@@ -7,12 +7,15 @@ import pytest
 from efface.api import schemas as s
 from efface.base.errors import Unavailable
 from efface.engine import verify
+from efface.engine.purge import purge
 from efface.engine.slice import Slice
 from efface.erasure.custody import ReplicaCustodian
 from efface.server.probe import Probe
-from tests.simulation import inspection
+from efface.shard import calls
+from tests.simulation import inspection, plain
 from tests.simulation.clients import Clients
 from tests.simulation.sabotage import KEPT, SECRET, counted, record, run, sabotage
+from tests.simulation.scripted import simulated
 from tests.simulation.world import Shape
 
 
@@ -88,3 +91,28 @@ def test_the_probe_counts_erased_canaries_that_it_can_read(leaky):
         assert (await world.ask("list_erasures", request=s.ErasureQuery())).total == 0
 
     run(script)
+
+
+@simulated(audit_pause_s=0.5)
+async def test_the_audit_spares_an_artifact_whose_source_the_primary_has_yet_to_send_again(shop):
+    """As after a failed sync, which has lost the one and kept the other."""
+    world, opened, load = shop.world, [], Slice.__init__
+
+    def noting(slice_, context, shard, tenant):
+        load(slice_, context, shard, tenant)
+        opened.extend([slice_] * ((context.env.node, tenant) == (backup, digest)))
+
+    await shop.ask("put_tenant", s.TenantSettings(1))
+    digest, backup = world.digests.tenant(shop.name), max(set(shop.shards[0].trusted) - {shop.shards[0].primary})
+    Slice.__init__ = noting
+    await shop.store(plain.record("source", "text"))
+    await shop.store(plain.summary("summary", ["source"], "text"))
+    shop.lose(*set(world.machines) - {backup, shop.shards[0].primary})  # so that the backup stays trusted
+    await shop.store(plain.record("another", "text"))
+    world.wires.taps.append(lambda _, to, call: 0.8 if to.node == backup and type(call) is calls.Fingerprints else None)
+    opened[-1].drop([world.digests.of(digest, "record", "source")])
+    await purge(opened[-1])
+    opened[-1]._fail(OSError())
+    await asyncio.sleep(10)
+    assert not [note for note in world.notes if "verification of shard" in note]
+    assert opened[-1].catalog.readable(world.digests.of(digest, "artifact", "summary"))
