@@ -39,8 +39,12 @@ Smaller clusters pay nothing.
 
 Entries were sought in the bundle's present generation. But `cluster recover` begins a new one, and a sound bundle then looked old.
 
+The last word of an idle shard made its next write need the log, so no such shard took one while an outside etcd was down. With an outside etcd
+a primary now keeps its witness, and asks it each minute whether it still knows the token.
+
 ## What is left
 
+- A witness that answers within 0.1 s is kept, and each write pays its time: with 90 ms more to that node, simulated writes took 116 ms, and not 28.
 - If the witness restarts or dies in the seconds around the loss, the shard waits for an operator. So it does after a power cut of all nodes under load.
 - Until version 7 nobody is told, and a give-up goes by the binder's count alone.
 - No model has the witness.

@@ -22,6 +22,7 @@ from tests.set_up import need
 from tests.simulation.bundle.test_recovery_records import checkpoint, fill_a_recovery_segment, manifests_of
 from tests.simulation.bundle.test_write_backups import begin, copied
 from tests.simulation.control_log.test_recovery import LOST, apart
+from tests.simulation.control_log.test_restored_etcd import OUTSIDE_ETCD
 from tests.simulation.erasure.test_markers import KEEP_S, is_forgotten
 from tests.simulation.faults import Faults
 from tests.simulation.mirror_faults import place_away, unsettled
@@ -319,6 +320,18 @@ async def test_a_witness_that_is_lost_earlier_holds_nothing_up(shop, then):
         assert await within(3 * upkeep.TIDY_S, lambda: not witness_of(shop))
     switch_off(shop)
     assert await within(LONG_S, lambda: is_back(shop)) and await shop.has_text("early", "text")
+
+
+@simulated(**SEVEN, **OUTSIDE_ETCD)
+async def test_an_idle_shard_takes_writes_while_an_outside_etcd_is_down_though_its_witness_has_restarted(shop):
+    await begin(shop)
+    (witness := witness_of(shop)).kill()
+    witness.start()
+    await asyncio.sleep(3 * upkeep.TIDY_S)
+    with patch.object(type(shop.world.etcd), "_has_quorum", lambda *_: False):
+        assert await shop.is_stored(record("last", "text"))
+    switch_off(shop)
+    assert await within(LONG_S, lambda: is_back(shop)) and await shop.has_text("last", "text")
 
 
 @pytest.mark.parametrize("is_late", [False, True])

@@ -49,11 +49,16 @@ class Witnessing:
     async def tidy(self) -> None:
         """After a checkpoint that has all of earlier terms, and whose count is logged.
 
-        An idle shard leaves the last word in the log, so that its witness may restart.
+        An idle shard leaves the last word in the log, so that its witness may restart. Its next write then needs the
+        log, but an outside etcd may be down while all nodes are up. So with that it keeps a witness, and checks on it.
         """
         async with self._turn:
             has_earlier = any(term < self._term for term in self._state.bundle.witnesses.get(self._shard, ()))
             is_idle = bool(self._node) and now_s() > self._told_s + IDLE_S
+            if self._env.config.settings.etcd_endpoints:
+                if self._told and not await self._tell_witness(self._due):
+                    await self._name_witness(self._due)
+                is_idle = False
             if self._told and (has_earlier or is_idle):
                 await self._log(self._due, *(("", b"") if is_idle else (self._node, self._token)), forgets_earlier=True)
 
