@@ -13,7 +13,7 @@ from efface.cluster.control.state import ClusterState
 
 ASK_S = 1.0
 CLOSE_MS = 10_000  # a majority whose clocks are this close waits for no other
-SET_S = 3600.0
+SET_S, RETRY_S = 3600.0, 60.0
 
 
 class ReadClock(Call[int]):
@@ -49,12 +49,16 @@ class AgreedClock:
 
     def __init__(self, env: Environment, state: ClusterState) -> None:
         self._env, self._state, self._turn = env, state, asyncio.Lock()
-        self._read_ms, self._read_s = 0, -math.inf
+        self._read_ms, self._read_s, self._due_s = 0, 0.0, -math.inf
 
     async def set_if_due(self) -> None:
+        """It fails only the first time. Afterwards it can run on."""
         async with self._turn:
-            if now_s() > self._read_s + SET_S:
-                self._read_ms, self._read_s = await agreed_ms(self._env, self._state), now_s()
+            if now_s() > self._due_s:
+                reading = agreed_ms(self._env, self._state)
+                if read_ms := await (attempt(reading) if self._read_ms else reading):
+                    self._read_ms, self._read_s = read_ms, now_s()
+                self._due_s = now_s() + (SET_S if read_ms else RETRY_S)
 
     def now_ms(self) -> int:
         """0 until it has been set."""

@@ -9,6 +9,7 @@ import pytest
 from efface.api import retention as r
 from efface.base.errors import Refused
 from efface.base.tasks import attempt
+from efface.gate import clocks
 from efface.shard.retention import expiring
 from tests.simulation.lineage.test_cascades import CARD, answer
 from tests.simulation.plain import record
@@ -67,6 +68,16 @@ async def test_a_clock_that_is_behind_takes_no_answer_early_though_nothing_has_r
     pass_days(shop, 999, primary)
     await put(shop, artifacts_after_days=10)
     assert (await run(shop), await shop.found(CARD)) == ((0, 0, 0, 0), ["a"])
+
+
+@patch.object(clocks, "SET_S", 5.0)
+@simulated()
+async def test_a_post_goes_on_by_the_time_that_was_agreed_if_the_voters_are_slow_to_tell_it_again(shop):
+    await shop.store(record("r", "text"))
+    await shop.store(answer("first", "r"))
+    await asyncio.sleep(6)
+    shop.world.wires.taps.append(lambda _, __, call: 2 * clocks.ASK_S if type(call) is clocks.ReadClock else None)
+    assert await shop.is_stored(answer("second", "r"))
 
 
 @simulated()
