@@ -1,6 +1,6 @@
 # Full cells, on one machine and on several
 
-**A cell of 100 million chunks is valid on one machine. No round on separate machines of four cores was valid, so the run of 2 billion was not bought.**
+**A cell of 100 million chunks is valid on one machine. No round on separate machines, of four cores or of eight, was valid, so the run of 2 billion was not bought.**
 No round that ended leaked or lost anything. All used [`benchmarks/large_run`](../docs/internals/large-run.md), with TLS, MinIO and `index_memory_mb=1`. Each row is one round.
 
 ## On one machine
@@ -105,3 +105,38 @@ The questions, written before the run:
 2. Beside two very slow disks, no erasure was complete after seven minutes, and a node kept looking for a shard's primary. Is that a stall of ours?
 
 The first round has no `efface chaos` beside it, like the earlier ones. A restart and two capped disks follow if there is time.
+
+### The answer to the first is no
+
+The build was 34d4744b, with `workers=5`, `stores=6`, `evict_after_s=120` and 200 chunks written a second. One machine of eight cores made the load, and the judge and the bucket had two each.
+Before the load we kept all cores busy for 15 s and timed the disks. One server lost 0.5 cores and the others at most 0.1, and a read took at most 0.3 ms at p99, so none was replaced.
+**That test foretold little:** in the first two minutes of the load, four servers lost 1 to 2 cores each. The load took 27 minutes and the summaries 8. It all cost 66 core-hours.
+
+| Round | Served a second | Worst p99, ms | Failed | `blocked` p99, ms | Last certificate, s | A search, ms of CPU | Stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Plain | 2,910 | 784 | 1.6% | 149 | 181 | 6.9 | 2.7 |
+| A node is killed, and is ready after 122 s | 2,432 | 2,366 | 14% | 185 | 166 | 6.2 | 3.5 |
+| Two disks have 200 IOPS for the first 690 s | 1,084 | 4,090 | 54% | 326 | about 1,000 | 7.7 | 5.0 |
+
+None was valid. None leaked or lost anything, but the third's audit came before its certificates, so those were not verified. In the second a profiler ran on two servers for up to 14 s, from just before the kill.
+
+**The hosts are not the whole cause.** Before the first burst began, searches already had a p50 of 42 ms and a p99 of 94, and the serving processes used 21 cores.
+
+- **Twelve dimensions bought nothing that we could see.** A search cost 6.9 ms, for 6.6 with eight on the smaller machines. We had blamed the rows that it reads, and those took about a seventh of a serving process's time.
+  Half went to the kernel's scan of the lists. That is from one profile of 10 s, on one process. We did not count the rows scanned. Recall was 0.975 to 1.0, so a shorter scan is the first thing to try.
+- **Nor was it the page cache.** Five servers began with most of their files out of it, and made 10,000 to 18,000 reads a second. The sixth made next to none, and used 4.4 cores where they used 3.3 to 5.5.
+
+In the full run each of these six machines would have the same searches, so it would miss in the same way.
+
+### The answer to the second is partly
+
+With two disks capped, no erasure was complete after 690 s, as before. No node reported looking for a primary, so that part was not seen again.
+
+- The two slow nodes held the same six shards, which left each with one sound replica. A slow one must then stay in sync, and may not delete its copy until spares are whole.
+- The sound node took those shards' searches, and a copy gives way to searches. The spares got 10,000 to 20,000 chunks a second in all, of the 100 million that each lacked.
+  They had room for only two shards anyway: these disks had 6.5 GB free, and the sizing asks for half as much again as the data.
+- After about 390 s one slow node's shards were assigned to another, and later the other's. So the erasures also waited for those copies, and lifting the caps did not end the wait.
+- Once the load stopped at 900 s, the copies ran at about 300,000 chunks a second, and the shards for which there was no room went back. All 800 erasures were complete within two more minutes, with no operator.
+
+So this was no deadlock. But under that load it would have lasted for hours, and we left it so: a copy that did not give way would fail still more searches.
+The simulation showed [a true stall](bugs/slow_node_owes_again.md) beside two slow disks, which is mended. This run did not have that fix, and would not have gained by it, since its shards had too few whole replicas for any to be deleted.
