@@ -1,7 +1,8 @@
 """A serving process as a custodian: of its result cache, and of the buffers in which its searches wrote their hits.
 
-The purge first waits for the tenant's searches that are parked, and for a long one that is under way. No later step
-waits, so no other search runs between the purge and the verification, and the verifier can ask for nothing at all.
+The purge first waits for the tenant's searches that are parked, for a long one that is under way, and for the hits
+that are yet to be read for a phrase. No later step waits, so no other search runs between the purge and the
+verification, and the verifier can ask for nothing at all.
 Only searches that were parked since it began may be left: they passed the gate after the tombstone.
 """
 

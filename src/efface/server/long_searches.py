@@ -24,20 +24,28 @@ class LongSearches:
         self._waiting: dict[bytes, deque[tuple[float, Callable[[], Awaitable[Any]], asyncio.Future[Any]]]] = {}
         self._server: asyncio.Task[None] | None = None
         self._running: tuple[bytes, asyncio.Event] | None = None
+        self._holding: dict[asyncio.Future[Any], bytes] = {}  # with their tenants
 
-    def run(self, tenant: bytes, search: Callable[[], Awaitable[T]], patience_s: float) -> asyncio.Future[T]:
-        """It is refused if its turn comes later than that."""
+    def run(
+        self, tenant: bytes, search: Callable[[], Awaitable[T]], patience_s: float, has_hits: bool = False
+    ) -> asyncio.Future[T]:
+        """It is refused if its turn comes later than that. One that `has_hits` has passed the gate already."""
         if len(waiting := self._waiting.setdefault(tenant, deque())) >= WAITING_A_TENANT:
             raise Overloaded(_CROWDED)
         reply: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         waiting.append((now_s() + patience_s, search, reply))
+        if has_hits:
+            self._holding[reply] = tenant
+            reply.add_done_callback(self._holding.pop)
         self._server = self._server or asyncio.create_task(self._serve())
         return reply
 
     async def outlast(self, is_meant: Callable[[bytes], bool]) -> None:
-        """Waits for the search that runs now, if it is of such a tenant."""
+        """Waits for such tenants' search that runs now, and then for those that wait with their hits."""
         if self._running and is_meant(self._running[0]):
             await self._running[1].wait()
+        if holding := [reply for reply, tenant in self._holding.items() if is_meant(tenant)]:
+            await asyncio.wait(holding)
 
     async def _serve(self) -> None:
         while self._waiting:

@@ -57,7 +57,8 @@ class Phrase:
         [reply] = replies
         try:
             if isinstance(reply, bytes):
-                self._long.run(self._tenant, partial(self.cut_from, reply), LONG_PATIENCE_S).add_done_callback(tell)
+                cutting = self._long.run(self._tenant, partial(self.cut_from, reply), LONG_PATIENCE_S, has_hits=True)
+                cutting.add_done_callback(tell)
             else:
                 answer(asked, [reply])
         except Overloaded as refusal:

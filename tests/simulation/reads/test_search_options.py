@@ -1,11 +1,15 @@
 """Weights, phrases, paths and alternatives give the same hits on every node, and none of an erased person."""
 
+import asyncio
+from unittest.mock import patch
+
 import pytest
 from msgspec.structs import replace
 
 from efface.api import limits
 from efface.api import schemas as s
 from efface.base.errors import Refused
+from efface.server.search_phrases import Phrase
 from tests.simulation.reads.test_search_cursors import VECTORS, names, pages, ticket
 from tests.simulation.scripted import simulated
 from tests.simulation.world import PREVIOUS
@@ -68,6 +72,25 @@ async def test_a_phrase_says_so_if_too_many_hits_have_its_words(shop):
     reply = await shop.ask("search", request := replace(request, text="be not"))
     assert (reply.hits, reply.partial, reply.too_common) == ([], True, True)
     assert numbers(await everywhere(shop, replace(request, filter=s.Filter(meta={"rare": True})))) == [1001]
+
+
+@simulated(nodes=1)
+async def test_no_certificate_comes_while_erased_hits_wait_to_be_read_for_a_phrase(shop):
+    cut_from, request, other = Phrase.cut_from, s.Search(text="card declined", match="phrase"), shop.other("other")
+
+    async def slowly(phrase, found):
+        await asyncio.sleep(4 * (b"long" in found))
+        return await cut_from(phrase, found)
+
+    await shop.store(ticket(0, text="card declined"))
+    await other.store(ticket(0, text="card declined, at long last"))
+    with patch.object(Phrase, "cut_from", slowly):
+        shop.world.spawn(other.ask("search", request))
+        await asyncio.sleep(0.1)
+        waiting = shop.world.spawn(shop.ask("search", request))
+        await asyncio.sleep(0.1)
+        await shop.certificate(await shop.erase("person-0"))
+        assert waiting.done()
 
 
 @spread
