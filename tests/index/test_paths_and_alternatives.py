@@ -1,11 +1,14 @@
 """Paths and `$or` in filters, against a plain reading of what they mean."""
 
+from unittest.mock import patch
+
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from efface.api.conditions import check_conditions
 from efface.base.errors import Refused
+from efface.engine.index import tags
 from efface.engine.index.tags import meta_test
 from tests.index.harness import Node, record
 from tests.index.test_filters import operation, passes
@@ -54,6 +57,13 @@ def test_the_index_and_a_scan_keep_exactly_what_passes(metas, asked):
     assert [number for number, meta in enumerate(metas) if meta_test(asked)(meta)] == expected
 
 
+def test_a_scan_hashes_a_stored_value_once_however_many_alternatives_ask_for_it():
+    passes = meta_test({"$or": [{"a": -1}, {"a.b": -1}] * 32})
+    with patch.object(tags, "tag", side_effect=tags.tag) as hashing:
+        assert not passes({"a": {"b": list(range(1000))}})
+    assert 1000 <= hashing.call_count < 1010
+
+
 def test_an_unclear_zone_is_refused_in_an_alternative_too(node):
     meta = {"open": True, "dates": {"at": "2026-01-05 12:00 PST"}}
     node.add([record("r", ("word", None), meta=meta)])
@@ -72,6 +82,7 @@ def test_an_unclear_zone_is_refused_in_an_alternative_too(node):
         ([{"$or": [{"a": 1}]}], "within another"),
         ([{"a": None}], "is null"),
         ([{"a": 1}] * 65, "at most 64"),
+        ([{"." * 17: 1}] * 64, "at most 1,024 dots"),
         ([{"a": {"$gt": 1}}] * 9, "at most 8 ranges"),
     ],
 )

@@ -155,8 +155,8 @@ async def test_the_kernel_and_the_merge_fuse_alike(node, rng):
 
 @pytest.mark.parametrize(
     ("value", "most_bytes"),
-    [(bool, 400_000), (float, 450_000)],
-    ids=["one tag a value", "numbers, which have tags for ranges too"],
+    [(bool, 400_000), (lambda number: {"n": number}, 550_000), (float, 450_000)],
+    ids=["one tag a value", "objects, which have paths too", "numbers, which have tags for ranges too"],
 )
 async def test_a_filter_keeps_every_chunk_of_a_record_and_costs_once(node, value, most_bytes):
     meta = {f"field{n}": value(n * 1e300) for n in range(2000)}

@@ -1,6 +1,6 @@
 """The conditions of `filter.meta`. What is not one of these forms is refused, since a guess could widen a result."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from efface.api import limits
@@ -26,13 +26,20 @@ def conditions_in(meta: Mapping[str, Any]) -> Iterable[tuple[str, Any]]:
 
 def values_at(meta: Mapping[str, Any], path: str) -> list[Any] | None:
     """What is stored under a key or a path such as `via.channel`, with a list as its elements. None if nothing is."""
-    found = list(_elements(meta[path])) if path in meta else None
-    for key, stored in meta.items() if "." in path else ():
-        for inner in _elements(stored) if path.startswith(key + ".") else ():
-            if isinstance(inner, dict) and (more := values_at(inner, path[len(key) + 1 :])) is not None:
-                found = found or []
-                found += more
-    return found
+    found = list(_stored_at(meta, path, 0)) if "." in path else [meta[path]] if path in meta else []
+    return [value for stored in found for value in _elements(stored)] if found else None
+
+
+def _stored_at(meta: Mapping[str, Any], path: str, start: int) -> Iterator[Any]:
+    for key, stored in meta.items():
+        if not path.startswith(key, start):
+            continue
+        if (end := start + len(key)) == len(path):
+            yield stored
+        elif path[end] == ".":
+            for inner in _elements(stored):
+                if isinstance(inner, dict):
+                    yield from _stored_at(inner, path, end + 1)
 
 
 def _elements(stored: Any) -> list[Any]:
@@ -45,6 +52,8 @@ def check_conditions(meta: Mapping[str, Any]) -> None:
         raise ValueError("the filter's `meta` is empty; leave it out to match every record")
     if OR in meta:
         _check_alternatives(meta)
+    if sum(name.count(".") for name, _ in conditions_in(meta)) > limits.FILTER_DOTS:
+        raise ValueError(f"a filter's keys may have at most {limits.FILTER_DOTS:,} dots in all")
     ranges = 0
     for name, condition in conditions_in(meta):
         _check_key(name)

@@ -47,6 +47,7 @@ QUERY_TEXT_BYTES = 8 * KIB
 LABELS = 100  # kinds in a search, recipes in a lease
 WEIGHT = 10  # of a rank in a hybrid search
 FILTER_FIELDS = 64
+FILTER_DOTS = FILTER_FIELDS * META_DEPTH  # each step of a path is hashed
 FILTER_RANGES = 8
 BOUND_BYTES = 40  # of a range over text; a UUID or a time to the nanosecond fits
 LEFT_LISTED = 1000  # near ids, mentions and named artifacts of one target

@@ -8,7 +8,7 @@ One whose zone names no single offset also has a tag for its day, so that a rang
 import hashlib
 import re
 import struct
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 import msgspec
@@ -25,6 +25,8 @@ _PAST_ALL = b"\xff"
 _MONTH = re.compile(r"\d{4}-\d\d(?!\d)", re.ASCII)
 _BEFORE_CLOCK = re.compile(r"(?<=^\d{4}-\d\d-\d\d) (?=\d)", re.ASCII)
 _encode_sorted = msgspec.json.Encoder(order="sorted").encode
+
+_Terms = tuple[list[bytes], list[bytes]]
 
 
 class Condition(NamedTuple):
@@ -47,13 +49,13 @@ def label_tag(label: str) -> bytes:
     return tag(b"label", label.encode())
 
 
-def meta_terms(meta: Mapping[str, Any]) -> tuple[list[bytes], list[bytes]]:
+def meta_terms(meta: Mapping[str, Any], with_paths: bool = True) -> _Terms:
     """The tags and the values that an item carries, for each key and each path. A list matches if an element does."""
     tags, values = list[bytes](), list[bytes]()
     for field, stored in (fields := [(_field_tag(name), stored) for name, stored in meta.items()]):
         tags.append(field)
         for value in stored if isinstance(stored, list) else (stored,):
-            if isinstance(value, dict):
+            if with_paths and isinstance(value, dict):
                 fields += [(_field_tag(name, field), inner) for name, inner in value.items()]
             tags.append(tag(b"equal", field + (path := _path(value))))
             if type(value) is str and _MONTH.match(value):
@@ -107,18 +109,39 @@ def meta_test(asked: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]:
     """
     passes, (near, rest) = _plain_test(asked), doubts_of(asked)
     if not near:
-        return passes
+        return lambda meta: passes(_Fields(meta))
     zoned, unclear, passes_rest = list(_zoned_ranges(asked)), set(near), _plain_test(rest)
 
     def passes_for_sure(meta: Mapping[str, Any]) -> bool:
-        if not unclear.isdisjoint(_terms_at(meta, zoned)[0]) and passes_rest(meta):
+        fields = _Fields(meta)
+        if not all(unclear.isdisjoint(fields.terms(name)[0]) for name in zoned) and passes_rest(fields):
             raise zone_refusal(asked)
-        return passes(meta)
+        return passes(fields)
 
     return passes_for_sure
 
 
-def _plain_test(asked: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]:
+class _Fields:
+    """What one item has under each key or path. It is worked out once, however many alternatives ask."""
+
+    def __init__(self, meta: Mapping[str, Any]) -> None:
+        self._meta = meta
+        self._identities: dict[str, set[object]] = {}
+        self._terms: dict[str, _Terms] = {}
+
+    def identities(self, name: str) -> set[object]:
+        if name not in self._identities:
+            self._identities[name] = _identities(values_at(self._meta, name) or [])
+        return self._identities[name]
+
+    def terms(self, name: str) -> _Terms:
+        if name not in self._terms:
+            stored = values_at(self._meta, name)
+            self._terms[name] = meta_terms({} if stored is None else {name: stored}, with_paths=False)
+        return self._terms[name]
+
+
+def _plain_test(asked: Mapping[str, Any]) -> Callable[[_Fields], bool]:
     lists, rest = list[tuple[str, set[object], bool]](), dict(asked)
     alternatives = list(map(_plain_test, rest.pop(OR, ())))
     for name, operands in asked.items():
@@ -127,23 +150,20 @@ def _plain_test(asked: Mapping[str, Any]) -> Callable[[Mapping[str, Any]], bool]
             lists += [(name, _identities(operands[each]), each == "$nin") for each in operands.keys() - rest[name]]
             if not rest[name]:
                 del rest[name]
-    conditions = [(set(tags), set(without), low, high) for tags, without, low, high in meta_conditions(rest)]
+    conditions = [(name, each) for name, operands in rest.items() for each in meta_conditions({name: operands})]
 
-    def passes(meta: Mapping[str, Any]) -> bool:
+    def passes(fields: _Fields) -> bool:
         for name, listed, is_negated in lists:
-            if listed.isdisjoint(_identities(values_at(meta, name) or [])) != is_negated:
+            if listed.isdisjoint(fields.identities(name)) != is_negated:
                 return False
-        own, values = _terms_at(meta, rest)
-        return all(
-            not tags.isdisjoint(own) or (without and without.isdisjoint(own)) or any(low <= v < high for v in values)
-            for tags, without, low, high in conditions
-        ) and (not alternatives or any(each(meta) for each in alternatives))
+        for name, (tags, without, low, high) in conditions:
+            own, values = fields.terms(name)
+            is_in_range = high and any(low <= value < high for value in values)
+            if not (is_in_range or any(map(own.__contains__, tags)) or (without and set(without).isdisjoint(own))):
+                return False
+        return not alternatives or any(each(fields) for each in alternatives)
 
     return passes
-
-
-def _terms_at(meta: Mapping[str, Any], names: Iterable[str]) -> tuple[list[bytes], list[bytes]]:
-    return meta_terms({name: stored for name in names if (stored := values_at(meta, name)) is not None})
 
 
 def _zoned_ranges(meta: Mapping[str, Any]) -> dict[str, list[IsoTime]]:
