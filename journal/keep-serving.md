@@ -43,4 +43,5 @@ dimensions, and the next model 96.
 | `GET` of the tenant | 0.55 to 0.65 s while the second index fills, of which 0.5 s is a deliberate wait |
 | The old model's recall@10 | 0.988 before, and 0.980 to 0.994 while the first 194,000 new vectors were written. The run was stopped there. |
 
-**Left as it is.** The Python client finds a tenant's nodes with that same `GET`. So during a change, its occasional look-up can wait 2 s for a silent primary.
+The Python client finds a tenant's nodes with that same `GET`, so at first an occasional search waited 2 s for a silent primary. It now sends `progress=false`.
+A shorter wait would have made the counts of a busy cluster wrong.

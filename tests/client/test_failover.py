@@ -237,8 +237,11 @@ def test_batches_are_cut_by_count_by_size_and_at_a_repeated_id(node, connect):
 
 
 @pytest.mark.usefixtures("equally_quick")
-def test_calls_go_to_the_tenants_replicas_and_never_to_an_unlisted_url(node, connect):
+@pytest.mark.parametrize("takes_progress", [True, False], ids=["this release", "an earlier one"])
+def test_calls_go_to_the_tenants_replicas_and_never_to_an_unlisted_url(node, connect, takes_progress):
     def answer(request):
+        if request.method == "GET" and request.path.endswith("?progress=false") != takes_progress:
+            return problem(400)
         return 200, HITS if request.method == "POST" else {"shards": 1, "dim": 2, "urls": [replica.url, unlisted.url]}
 
     replica, other, unlisted = node(answer), node(answer), node(answer)

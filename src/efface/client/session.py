@@ -22,7 +22,7 @@ from efface.base.errors import Overloaded, Refused, Unavailable
 from efface.base.latency import Budget
 from efface.client.access import Node
 from efface.client.attempts import READ_PATIENCE_S, SAVED_TRIES, SILENCE_S, Attempts, Call
-from efface.client.encoding import tenant_path
+from efface.client.encoding import tenant_path, with_query
 from efface.client.forks import PerProcess
 from efface.client.halving import after_some
 from efface.client.node_health import NodeHealth
@@ -172,9 +172,9 @@ class Session:
             await (turn := self.transport.turn(call.lane, True)).take()
         return turn
 
-    async def _look_up(self, tenant: str) -> None:
+    async def _look_up(self, tenant: str, progress: str | None = "false") -> None:
         router, attempts = self._routing()
-        call = Call(b"GET", tenant_path(tenant), b"", tenant, "read")
+        call = Call(b"GET", with_query(tenant_path(tenant), progress=progress), b"", tenant, "read")
         try:
             node = await router.choose(tenant, (), call.lane)
             response = await attempts.make(call, node, READ_PATIENCE_S, SILENCE_S)
@@ -182,6 +182,8 @@ class Session:
         except (Refused, Unavailable, OSError) as error:
             if isinstance(error, OSError) and is_interruption(error):
                 raise
+            if progress and isinstance(error, Refused) and error.status == 400:  # a node of an earlier release
+                await self._look_up(tenant, None)
 
     async def pause(self, rounds: int, unless: Future[None] | None = None) -> None:
         longest_s = min(LONGEST_PAUSE_S, FIRST_PAUSE_S * 2 ** min(rounds - 1, 10))

@@ -10,26 +10,24 @@ from efface.shard.jobs.calls import CountNextVectors
 from efface.shard.routing import ask_primary
 
 COUNT_S = 2.0
+_SILENT = 0, 1  # one item that is not done
 
 
 class Describing(Front):
-    async def get_tenant(self, tenant: str) -> s.TenantInfo:
-        """Clients route by it, so it waits for no shard long. A silent one counts as one item that is not done."""
+    async def get_tenant(self, tenant: str, progress: bool = True) -> s.TenantInfo:
         info, key = self._settings_of(tenant), self.tenant_key(tenant)
-        if coming := self.state.tenants[key].next_model:
-
-            async def count(shard: int) -> tuple[int, int]:
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(COUNT_S):
-                        return await attempt_for_client(ask_primary(self.follower, shard, CountNextVectors, key)) or (
-                            0,
-                            1,
-                        )
-                return 0, 1
-
-            done, total = map(sum, zip(*await asyncio.gather(*map(count, self.state.tenants[key].shards)), strict=True))
-            info.next_model = s.NextModel(coming.name, coming.dim, done, total)
+        if coming := (known := self.state.tenants[key]).next_model:
+            counts = [_SILENT] * len(known.shards)
+            if progress:
+                counts = await asyncio.gather(*(self._count(shard, key) for shard in known.shards))
+            info.next_model = s.NextModel(coming.name, coming.dim, *map(sum, zip(*counts, strict=True)))
         return info
+
+    async def _count(self, shard: int, key: bytes) -> tuple[int, int]:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(COUNT_S):
+                return await attempt_for_client(ask_primary(self.follower, shard, CountNextVectors, key)) or _SILENT
+        return _SILENT
 
     def _settings_of(self, tenant: str) -> s.TenantInfo:
         key = self.tenant_key(tenant)

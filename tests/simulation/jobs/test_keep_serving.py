@@ -155,6 +155,16 @@ async def test_calls_that_do_not_fit_are_refused_and_change_nothing(shop):
     assert await refusal(begin(shop, LARGER)) == (409, "same_model")
 
 
+@simulated()
+async def test_a_look_up_of_the_tenants_nodes_waits_for_no_primary(shop):
+    await shop.store(*records(OLD))
+    await begin(shop, LARGER)
+    shop.world.wires.taps.append(lambda _, __, call: 60.0 if type(call).__name__ == "CountNextVectors" else None)
+    async with asyncio.timeout(0.1):
+        quick = await shop.ask("get_tenant", s.TenantQuery(progress=False))
+    assert quick == await shop.ask("get_tenant") and (quick.next_model.done, quick.next_model.total) == (0, 1)
+
+
 @simulated(speaks=PREVIOUS)
 async def test_it_waits_for_the_upgrade(shop):
     await shop.store(*records(OLD))
