@@ -42,11 +42,19 @@ These were weighed against the code. Only those in bold were built.
 - **The deferral is logged before those are erased.** In the other order, the reference's case would be whole for a moment. A second command
   says that they are gone, so that a repeat spares her later writes, and any node can finish.
 - **A late merge** brings writes that were never committed. It drops the deletions of held records, since the bundle has every one that was acknowledged.
-  It still takes a replacement of text, which may have been acknowledged before the hold.
+  A replacement of text may have been acknowledged, and a restore from folders takes any such write. So a new hold is not in force while a merge is owed.
 - **Breaches are found as tombstones are indexed,** and only in tenants with a hold. If the hold is what a fork has lost, its guards are compared
   with the tombstones instead. A hold on `everything` has no guards, so in that direction it shows no breach. Nor does a rescued redaction.
 - **`held` is a new status,** though earlier clients fail on one that they do not know. As a `reason` beside `stale` or `conflict`, a redaction
   that a hold refuses would pass unnoticed there.
+
+## What a second pair of eyes found
+
+- **A hold on 400,000 records was not in force after four minutes,** on a crowded machine. A call waits 12 s, and each repeat began another scan beside the last.
+  A primary now scans once for each hold, and repeats join that.
+- **That hold made its shard's failover take 45 s,** for all tenants. The wait protected nothing, since erasures need no primary. Only a start after a loss now waits for the whole scan.
+- **A record that a restore had lost counted as a marker.** The held person's own deferred erasure took its id, so her source could not send it again, and a purger would delete her rows.
+- **A purger was told to delete a held person's row** if its record's id had been erased. The order of that erasure and the hold now decides.
 
 ## Costs
 

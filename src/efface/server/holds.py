@@ -102,6 +102,9 @@ class Holds(Erasing):
             )
             if silent := [str(shard) for shard, answer in zip(shards, answers, strict=True) if answer is None]:
                 problem = f"shard {', '.join(silent)} has yet to guard its records"
+                its = map(self.state.shards.__getitem__, shards)
+                if awaited := {node for shard in its for node in shard.unmerged if node in shard.holders}:
+                    problem += f" ({', '.join(sorted(awaited))} may have earlier writes, and must return or be revoked)"
                 raise Unavailable(f"{problem}, so the hold is not yet in force; send it again")
             found = [answer for answer in answers if answer is not None]
             await self.follower.reach(max((each.position for each in found), default=0))

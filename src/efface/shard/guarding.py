@@ -7,9 +7,11 @@ when its term begins, and before it stores such a record.
 from collections.abc import AsyncIterator
 from typing import ClassVar
 
+import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
-from efface.base.digests import DIGEST_BYTES
+from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
 from efface.base.hidden_records import is_hidden
 from efface.base.items import Head, Kind
@@ -17,11 +19,12 @@ from efface.base.parts import in_parts
 from efface.base.tasks import paced, paced_by
 from efface.cluster.control import commands as c
 from efface.engine.catalog import Catalog
-from efface.engine.heads import DELETED, Keys, distinct
+from efface.engine.heads import DELETED, Keys, Rows, distinct
+from efface.engine.slice import Slice
 from efface.engine.table_rows import NOT_ALIVE, RECORD
 from efface.engine.view import View
 from efface.shard import calls
-from efface.shard.holding import Guards, Holding
+from efface.shard.holding import Guards, Holding, is_lost
 from efface.shard.matching import living_rows
 from efface.shard.previews import alias_owners
 from efface.shard.replication.primary import Primary
@@ -78,25 +81,65 @@ async def _heads(catalog: Catalog, keys: Keys) -> AsyncIterator[list[Head]]:
         yield [head for head in some if head.kind is Kind.RECORD]
 
 
-async def guard_records(primary: Primary, tenant: bytes, hold: bytes) -> Found:
-    """Of the records that are here now. A write guards its own."""
-    found, known, slice_ = Found(0), primary.state.holds.get(tenant, hold), primary.replica.find(tenant)
-    if not (known and slice_) or primary.state.tenants[tenant].gone:
-        return found
-    door, table, holding = slice_.context.door, slice_.catalog.heads, Holding(slice_.context, tenant)
+async def _covered(slice_: Slice, hold: bytes) -> AsyncIterator[tuple[list[bytes], list[bytes], Rows, Rows]]:
+    """In steps: some of its targets, their item keys, and the places and rows of `covering`."""
+    door = slice_.context.door
     async for targets in paced(door.logged.guards.targets(hold), DIGESTS_A_STEP):
         slice_.require_open()
-        places, rows = table.covering(b"".join(keys := door.current_keys(tenant, targets)))
-        is_living = (table.column("flags", rows) & (NOT_ALIVE | DELETED) == 0) & (table.column("kind", rows) == RECORD)
-        found.matched += [targets[place] for place in distinct(places[is_living]).tolist()]
-        stored = ((target, table.get(key)) for target, key in zip(targets, keys, strict=True))
-        found.erased += [target for target, head in stored if head and head.number and slice_.is_erased(head)]
-        if not known.has_everything:
-            async for heads in _heads(slice_.catalog, table.column("key", distinct(rows[is_living]))):
-                ids = holding.ids(head.key for head in heads)
-                await log_guards(primary, tenant, holding.unguarded({ids[h.key]: h for h in heads if not h.deleted}))
-                slice_.require_open()
+        keys = door.current_keys(slice_.tenant, targets)
+        yield targets, keys, *slice_.catalog.heads.covering(b"".join(keys))
+
+
+def _held_slice(primary: Primary, tenant: bytes, hold: bytes) -> Slice | None:
+    is_held = primary.state.holds.get(tenant, hold) and not primary.state.tenants[tenant].gone
+    return primary.replica.find(tenant) if is_held else None
+
+
+async def find_targets(primary: Primary, tenant: bytes, hold: bytes) -> Found:
+    found = Found(0)
+    if slice_ := _held_slice(primary, tenant, hold):
+        table = slice_.catalog.heads
+        async for targets, keys, places, rows in _covered(slice_, hold):
+            is_shown = table.column("flags", rows) & (NOT_ALIVE | DELETED) == 0
+            found.matched += [targets[at] for at in distinct(places[is_shown & (table.column("kind", rows) == RECORD)])]
+            stored = ((target, table.get(key)) for target, key in zip(targets, keys, strict=True))
+            found.erased += [target for target, head in stored if head and head.number and slice_.is_erased(head)]
     return found
+
+
+async def guard_records(primary: Primary, tenant: bytes, hold: bytes) -> None:
+    """Of the records that are here now. A write guards its own."""
+    if not (slice_ := _held_slice(primary, tenant, hold)) or primary.state.holds.active[tenant][hold].has_everything:
+        return
+    table, holding = slice_.catalog.heads, Holding(slice_.context, tenant)
+
+    async def guard(heads: list[Head]) -> None:
+        ids = holding.ids(head.key for head in heads)
+        await log_guards(primary, tenant, holding.unguarded({ids[head.key]: head for head in heads}))
+        slice_.require_open()
+
+    async for _, keys, _, rows in _covered(slice_, hold):
+        async for heads in _heads(slice_.catalog, table.column("key", distinct(rows))):
+            if not primary.state.holds.get(tenant, hold):
+                return
+            await guard([head for head in heads if not head.deleted or is_lost(slice_.catalog, head)])
+        async for heads in paced(_lost_redactions(slice_, keys), DIGESTS_A_STEP // 4):
+            await guard(heads)
+
+
+def _lost_redactions(slice_: Slice, targets: list[bytes]) -> list[Head]:
+    """A redacted version that a loss has taken leaves no marker. The log has its subjects."""
+    door, state = slice_.context.door, slice_.context.state
+    if not (state.losses.latest_at and (tenant := state.tenants[slice_.tenant]).redacted_at):
+        return []
+    keys = {*targets, *(key for key, _, _ in door.logged.records(targets, state.losses.latest_at))}
+    absent = (key for key in sorted(keys) if key not in slice_.catalog.heads and tenant.shard_of(key) == slice_.shard)
+    ids = door.logged.redactions.records(absent, state.position)
+    lasts = door.redactions(slice_.tenant, ids.values()).values()
+    heads = [Head(last.key, Kind.RECORD) for last in lasts if last.key in ids and not last.leaves_marker]
+    erased = door.tombstones(slice_.tenant, heads) | door.lost_with_a_subject(slice_, heads, [h.key for h in heads])
+    subjects = door.forgotten_subjects(heads)
+    return [replace(head, subjects=subjects.get(head.key, b"")) for head in heads if head.key not in erased]
 
 
 async def guard_all(primary: Primary) -> None:
@@ -121,10 +164,14 @@ async def list_unheld(view: View, call: ListUnheld) -> list[bytes]:
     state, holding, tenant = context.state, Holding(context, view.tenant), context.state.tenants[view.tenant]
     if tenant.handing_over:
         raise Unavailable("the tenant's records are being moved between its shards")
-    keys = view.catalog.heads.column("key", distinct(living_rows(view, call.subjects)))
+    table, subjects = view.catalog.heads, list(unpack(call.subjects))
+    targets = holding.keeping(dict.fromkeys(subjects, b""))  # of whom only markers can be left over
+    rows = living_rows(view, b"".join(targets))
+    others = living_rows(view, b"".join(subject for subject in subjects if subject not in targets))
+    keys = table.column("key", distinct(np.append(others, rows[table.column("flags", rows) & DELETED != 0])))
     async for heads in _heads(view.catalog, keys):
         heads = [head for head in heads if tenant.shard_of(head.key) == view.shard and not is_hidden(head)]
-        kept = holding.kept(heads)
+        kept = holding.kept(head for head in heads if not head.deleted or is_lost(view.catalog, head))
         ids = list(holding.ids(head.key for head in heads if head.key not in kept).values())
         guarded = context.door.logged.guards.held_by(state, view.tenant, ids, state.position)
         found += (record for record in ids if record not in guarded)

@@ -1,14 +1,20 @@
 """Which of a shard's records legal holds keep: each living one whose id or any subject is among a hold's targets."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from itertools import chain
 
 from efface.base.digests import unpack
 from efface.base.items import Head
 from efface.cluster.control.links import Links
+from efface.engine.catalog import Catalog, Marker
 from efface.engine.slice import EngineContext
 
 Guards = dict[bytes, dict[bytes, None]]  # by hold
+
+
+def is_lost(catalog: Catalog, head: Head) -> bool:
+    """Whether it is the marker of a record that lived until a loss. Its source and its outside rows still have it."""
+    return head.is_lost or bool(catalog.markers.get(head.key, Marker()).undone)
 
 
 class Holding:
@@ -39,10 +45,21 @@ class Holding:
                 found[record] = holds
         return found
 
-    def kept(self, heads: Sequence[Head]) -> set[bytes]:
+    def names(self, record: bytes) -> bool:
+        """Whether the digest of its id is a hold's target."""
+        holds = self._logged.guards.of([record], self._state.position, only_targets=True).get(record, ())
+        return any(self._state.holds.get(self._tenant, hold) for hold in holds)
+
+    def since(self, record: bytes, subjects: bytes) -> int:
+        """The position of the first hold that would keep such a record, or 0."""
+        active = self._state.holds.active[self._tenant]
+        return min((active[hold].position for hold in self.keeping({record: subjects}).get(record, ())), default=0)
+
+    def kept(self, living: Iterable[Head]) -> set[bytes]:
         """The keys of those that are held."""
-        ids = self.ids(head.key for head in heads)
-        held = self.keeping({ids[head.key]: head.subjects for head in heads if not head.deleted})
+        subjects = {head.key: head.subjects for head in living}
+        ids = self.ids(subjects)
+        held = self.keeping({record: subjects[key] for key, record in ids.items()})
         return {key for key, record in ids.items() if record in held}
 
     def unguarded(self, records: Mapping[bytes, Head]) -> Guards:

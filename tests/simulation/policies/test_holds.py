@@ -18,6 +18,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Propose
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.rescue import rescued
+from efface.shard import guarding
 from efface.shard.guarding import GuardRecords, ListUnheld
 from tests.simulation.bundle.test_recorder import forked_erasure
 from tests.simulation.bundling import Backup
@@ -221,6 +222,21 @@ async def test_an_outside_row_of_a_held_and_an_erased_person_is_held(shop):
 
 
 @simulated(nodes=1)
+async def test_an_unread_row_is_held_against_the_later_erasure_of_its_record(shop):
+    await shop.ask("put_custodian", outside.Coverage(["tenant"]), "table")
+    await shop.store(of("early", "ann", "gone"), of("late", "bob"))
+    await shop.erase("gone")
+    await asyncio.sleep(30)  # in which its stub forgets her
+    await hold(shop, "ann", s.Target(record="named"))
+    assert await erase(shop, "bob", s.Target(record="unread")) == [[], []]
+    rows = [("early", ["ann"]), ("late", ["ann", "bob"]), ("unread", ["ann"]), ("named", ["bob"]), ("late", ["bob"])]
+    registrations = [s.Record(name, who, register=True) for name, who in rows]
+    assert await statuses(shop, *registrations) == ["erased", "held", "held", "held", "erased"]
+    await release(shop)
+    assert await statuses(shop, *registrations) == ["erased"] * 5
+
+
+@simulated(nodes=1)
 async def test_bad_and_late_calls_change_nothing(shop):
     await ticket_of_two(shop)
     assert await refusal(hold(shop, "user-4711", id="about user-4711")) == (400, "bad_reference")
@@ -410,6 +426,58 @@ async def test_a_new_primary_guards_what_no_earlier_one_has(shop):
     shop.lose(shop.shards[0].primary)
     await shop.store(of("any", "di"))
     assert await erase(shop, "bob") == [["LIT-1"]]
+
+
+def slow_guarding(scans):
+    """As for a million records. The list gets an item for each scan."""
+
+    async def guard_records(*arguments, real=guarding.guard_records):
+        scans.append(arguments)
+        await asyncio.sleep(40)
+        await real(*arguments)
+
+    return patch("efface.shard.guarding.guard_records", guard_records)
+
+
+@simulated(shards=2)
+async def test_a_hold_that_takes_longer_to_guard_than_a_call_waits_comes_into_force_by_one_scan(shop):
+    await shop.ask("put_tenant", s.TenantSettings(2))
+    await ticket_of_two(shop)
+    with slow_guarding(scans := []):
+        assert await within(60, partial(shop.once, "put_hold", h.NewHold(targets(["ann"])), "LIT-1"))
+    assert (len(scans), await erase(shop, "bob")) == (2, [["LIT-1"]])
+
+
+@simulated()
+async def test_a_large_hold_does_not_lengthen_a_failover(shop):
+    await ticket_of_two(shop)
+    await hold(shop)
+    with slow_guarding(scans := []):
+        shop.lose(shop.shards[0].primary)
+        await reach("a new primary", lambda: scans)
+        assert await within(5, partial(shop.other("neighbour").is_stored, of("any", "di")))
+        assert await statuses(shop, s.Record("hers", deleted=True)) == ["held"]
+
+
+@pytest.mark.parametrize("target", [s.Target("ann"), s.Target(record="r")], ids=lambda each: each.kind)
+@pytest.mark.parametrize("write", ["first", "revival", "redaction"])
+@simulated(shards=2)
+async def test_a_record_that_a_restore_has_lost_is_held_until_its_source_sends_it_again(shop, write, target):
+    await shop.store(of("marker", "ann", "bob"), s.Record("marker", deleted=True))
+    if write != "first":
+        await shop.store(of("r", "ann", "bob", revision=1))
+    if write == "revival":
+        await shop.store(s.Record("r", deleted=True, revision=2))
+    snapshot = await shop.snapshot()
+    await shop.store(lost := of("r", "ann", "bob", revision=3, redact=write == "redaction"))
+    await shop.restore(snapshot)
+    await hold(shop, target)
+    assert await erase(shop, "ann", "bob") == [["LIT-1"]] * 2
+    if write != "redaction":
+        destroying = s.Record("r", deleted=True, revision=9), of("r", "ann", revision=9, redact=True)
+        assert await statuses(shop, *destroying) == ["held"] * 2
+    assert await statuses(shop, lost, of("marker", "cy")) == ["stored", "erased"]
+    assert (len(await release(shop)), await shop.text("r")) == (2, None)
 
 
 async def hold_after_a_copy(shop, take_copy):

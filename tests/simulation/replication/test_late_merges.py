@@ -8,6 +8,8 @@ import pytest
 
 from efface.api import schemas as s
 from efface.api.holds import NewHold
+from efface.base.errors import Unavailable
+from efface.base.tasks import attempt
 from efface.cluster.etcd.calls import Standing
 from efface.shard.writes.fence import Fence
 from tests.set_up import need
@@ -217,8 +219,22 @@ async def test_a_late_merge_deletes_no_held_record_and_guards_what_it_brings(sho
         machine.kill(power=True)
     shop.world.wires.taps.clear()
     await go_on_with(shop, backups)
-    await shop.ask("put_hold", NewHold([s.Target("ann")]), "LIT-1")
+    await attempt(shop.once("put_hold", NewHold([s.Target("ann")]), "LIT-1"))
     await take_back(shop, primary, await shop.erase("bob"))
     assert (await shop.ask("erase", s.Erase([s.Target("cy")]))).erasures[0].state == "held"
     for node in shop.world.machines:
         assert await shop.through(node).found("ticket") == ["new", "r"]
+
+
+@pytest.mark.parametrize("returns", [True, False])
+@simulated(evict_after_s=60.0)
+async def test_a_hold_is_not_acknowledged_while_a_late_merge_may_yet_replace_its_text(shop, returns):
+    with mock.patch.object(Fence, "refuses", return_value=False):
+        primary = await go_on_without(shop, record("r", "second", who="ann"))
+    asked = "put_hold", NewHold([s.Target("ann")]), "LIT-1"
+    with pytest.raises(Unavailable, match=f"{primary.name} may have earlier writes"):
+        await shop.once(*asked)
+    if returns:
+        primary.start()
+    assert (await shop.ask(*asked)).in_force
+    assert await shop.text("r") == ("second" if returns else "first")

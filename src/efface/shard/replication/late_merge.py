@@ -44,7 +44,7 @@ def sparing_held(slice_: Slice, items: list[Item]) -> list[Item]:
     if slice_.tenant not in slice_.context.state.holds.active:
         return items
     deleted = (item.head.key for item in items if item.head.deleted and item.head.kind is Kind.RECORD)
-    held = Holding(slice_.context, slice_.tenant).kept(list(filter(None, map(slice_.catalog.alive, deleted))))
+    held = Holding(slice_.context, slice_.tenant).kept(filter(None, map(slice_.catalog.readable, deleted)))
     return [item for item in items if item.head.key not in held]
 
 

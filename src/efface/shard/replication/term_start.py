@@ -30,6 +30,7 @@ from efface.shard.spread.strays import retired, strays
 log = logging.getLogger(__name__)
 
 RECOMPARE_S = 300.0
+GUARDING_S = 0.5  # writes wait no longer for a check of the guards, unless a loss may have brought records back
 
 Step = Callable[[Primary], Awaitable[None]]
 
@@ -98,8 +99,10 @@ class TermStart:
         await self._until(lambda: primary.is_caught_up)
         await insist(self._kill_orphans)
         await insist(partial(self._finish_writes, primary))
-        await insist(partial(guard_all, primary))
-        self._enter(Stage.TIDY)
+        async with TaskGroup() as group:
+            guarding = group.start(insist(partial(guard_all, primary)))
+            await asyncio.wait([guarding], timeout=GUARDING_S if is_trusted else None)
+            self._enter(Stage.TIDY)
 
     async def _merge_all(self) -> bool:
         """If no replica is trusted, each may have lost something else. False if the primary has stepped down."""

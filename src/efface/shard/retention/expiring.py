@@ -163,7 +163,7 @@ class Stretch:
             return 0
         slice_, digest_of = self._primary.slice(self._tenant), self._primary.env.digests.of
         keys = slice_.context.door.current_keys(self._tenant, [digest_of(self._tenant, "record", n) for n in names])
-        return len(Holding(slice_.context, self._tenant).kept(list(filter(None, map(slice_.catalog.alive, keys)))))
+        return len(Holding(slice_.context, self._tenant).kept(filter(None, map(slice_.catalog.readable, keys))))
 
     async def _expire_artifacts(self, after: bytes, posted_by_ms: int) -> None:
         primary, tenant = self._primary, self._tenant

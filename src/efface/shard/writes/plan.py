@@ -13,7 +13,7 @@ from efface.engine.catalog import SUMMARISED, TERM_SHIFT, WATERMARK_KEY
 from efface.engine.coverage import covers
 from efface.engine.slice import Slice
 from efface.shard import calls
-from efface.shard.holding import Guards, Holding
+from efface.shard.holding import Guards, Holding, is_lost
 from efface.shard.recovery.items import deletion_in, recovery_records_of
 from efface.shard.replication.primary import Primary
 from efface.shard.writes import lives
@@ -185,7 +185,8 @@ class Plan:
     @property
     def guarded(self) -> Iterable[bytes]:
         """The held records that it changes."""
-        return self._holding.kept([item.head for item in self.changed.values()]) if self._holding else ()
+        living = (item.head for item in self.changed.values() if not item.head.deleted)
+        return self._holding.kept(living) if self._holding else ()
 
     def unlinked(self, since: int) -> dict[bytes, bytes]:
         """The new subjects that the log must link to their records first. An older link may be on its way out."""
@@ -213,6 +214,8 @@ class Plan:
             return None
         known, is_covered = self._known[head.key], self._erased and covers(self._erased, head)
         if head.key in self._erased or (known and self.slice.is_erased(known)):
+            if terms.register and self._holding and self._was_held_first(self._holding, head, known):
+                return "held", None
             if terms.register and not known:
                 self.unregistered.append(head)
             return "merged" if terms.merge and is_covered else "erased", None
@@ -272,16 +275,29 @@ class Plan:
         refusal: calls.Outcome | None,
     ) -> bool:
         """Whether a hold stops what would be done otherwise. A purger deletes a row that names an erased subject."""
-        head, status, subjects = sent.item.head, refusal and refusal[0], b"".join(copy.subjects)
+        head, status = sent.item.head, refusal and refusal[0]
+        known, record = self._known[head.key], self._id_digest(head.key)
+        lost = known if known and not copy.seqno and is_lost(self.slice.catalog, known) else None
+        subjects = lost.subjects if lost else b"".join(copy.subjects) * copy.is_living
         if sent.terms.register and status in ("erased", "has_erased_subject"):
             others = b"".join(subject for subject in unpack(head.subjects) if subject not in self._erased)
-            subjects = subjects * copy.is_living + others
-            is_at_stake = copy.is_living or bool(others and not copy.record)
+            subjects += others
+            is_at_stake = copy.is_living or bool(lost) or (not copy.record and bool(others or holding.names(record)))
         elif status:
             is_at_stake = copy.is_living and status == "merged"
+        elif lost:
+            is_at_stake = verdict == "redacted" or (head.deleted and not after.undone)
         else:
             is_at_stake = copy.is_living and (verdict == "redacted" or loses_text(copy.record or Record(), after))
-        return is_at_stake and bool(holding.keeping({self._id_digest(head.key): subjects}))
+        return is_at_stake and bool(holding.keeping({record: subjects}))
+
+    def _was_held_first(self, holding: Holding, row: Head, known: Head | None) -> bool:
+        """Whether the row of an erased record names somebody whose hold is older. No purger had read it by then."""
+        record = self._id_digest(row.key)
+        if not (placed_at := holding.since(record, row.subjects)) or self._tenant.gone:
+            return False
+        logged, causes = self.slice.context.door.logged, [record, *unpack(row.subjects + (known or row).subjects)]
+        return not (logged.among(causes, placed_at) or logged.reached([row.key], placed_at))
 
     def _is_alone(self, sent: Draft) -> bool:
         """Whether it is a plain write or deletion of a new record, which has no other event to be ordered with."""
