@@ -44,7 +44,8 @@ These were weighed against the code. Only those in bold were built.
 - **A late merge** brings writes that were never committed. It drops the deletions of held records, since the bundle has every one that was acknowledged.
   A replacement of text may have been acknowledged, and a restore from folders takes any such write. So a new hold is not in force while a merge is owed.
 - **Breaches are found as tombstones are indexed,** and only in tenants with a hold. If the hold is what a fork has lost, its guards are compared
-  with the tombstones instead. A hold on `everything` has no guards, so in that direction it shows no breach. Nor does a rescued redaction.
+  with the tombstones instead.
+  A hold on `everything` has no guards, so any later erasure of its tenant counts, even one that the rescue only repeats.
 - **`held` is a new status,** though earlier clients fail on one that they do not know. As a `reason` beside `stale` or `conflict`, a redaction
   that a hold refuses would pass unnoticed there.
 

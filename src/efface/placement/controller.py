@@ -118,7 +118,7 @@ class Controller:
         changes = changes or [plan.COMPARING] * (health.balanced_at < self._stirred_at)
         warnings = health.notices(problems=False) + self._ledger.outside.warnings(self._env.wall_ms())
         warnings += state.retention.warnings(self._env.settings.nightly_at)
-        warnings += self._logged.guards.warnings() if state.holds.active else []
+        warnings += self._logged.guards.warnings(state) if state.holds.active else []
         if state.size == 2 and not changes:
             warnings.append(f"{TWO_NODES}: add a third node")
         return s.Cluster(nodes, len(state.shards), not problems, problems, changes, warnings)

@@ -53,7 +53,8 @@ class Holds(Erasing):
             targets = b"".join(sorted({*digests} - self._erased_among(key, digests)))
             named = key, self.state.tenants[key].sealed_name, hold, hold_id, fingerprint
             whole = self.names.digest(key, "everything")
-            await self.decide(c.PlaceHold(*named, targets, owners, whole, self.env.wall_ms(), grant.id))
+            last = self.names.match(key), self.state.tenants[key].erased_at
+            await self.decide(c.PlaceHold(*named, targets, owners, whole, self.env.wall_ms(), grant.id, *last))
         if (await self._unreleased(key, hold)).fingerprint != fingerprint:
             raise Refused(409, "hold_differs", "a hold with this id has other targets; place another for more")
         found = await self._bring_into_force(key, hold)
@@ -117,7 +118,8 @@ class Holds(Erasing):
     def _described(self, key: bytes, hold: bytes, known: Hold, breached: set[bytes]) -> h.Hold:
         deferred = self.tombstones.guards.count_deferred(key, hold, known.has_everything)
         tenant = self.sealer.open_name(self.state.tenants[key].sealed_name)
-        return h.Hold(known.id, tenant, rfc3339(known.placed_ms), deferred, known.is_in_force, hold in breached)
+        is_breached = known.is_breached or hold in breached
+        return h.Hold(known.id, tenant, rfc3339(known.placed_ms), deferred, known.is_in_force, is_breached)
 
     async def list_holds(self, request: h.HoldsQuery) -> h.Holds:
         self.state.require_version(7, "a legal hold")

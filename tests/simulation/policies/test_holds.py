@@ -18,6 +18,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Propose
 from efface.cluster.control.local_log import LocalLog
 from efface.cluster.control.rescue import rescued
+from efface.cluster.control.state import ClusterState
 from efface.shard import guarding
 from efface.shard.guarding import GuardRecords, ListUnheld
 from tests.simulation.bundle.test_recorder import forked_erasure
@@ -553,6 +554,49 @@ async def test_a_hold_that_is_rescued_from_a_fork_is_breached_by_what_the_other_
     for position, commands in enumerate([erasing, *taken_over, *taken_over], 1):
         won.append([(entry := c.Entry(c.FORMAT, position, b"", 0, 0, commands), c.encode(entry))])
     assert (len(won.guards.breached()), won.guards.count_pending(key)) == (is_erased, 1)
+
+
+async def logged_by(shop, call):
+    before = len(raw := shop.world.etcd.entries.raw)
+    await call
+    return list(map(c.decode, raw[before:]))
+
+
+def warnings_after_fork(shop, name, common, won, lost):
+    """Of a log that has taken over from the side that lost, twice."""
+    log, state = LocalLog(shop.world.machines["n1"].databases.open(name)), ClusterState()
+    for position, each in enumerate([*common, *won, *rescued(lost), *rescued(lost)], 1):
+        log.append([(entry := replace(each, position=position), c.encode(entry))])
+        state.position = position
+        for command in entry.commands:
+            state.apply(command)
+    assert state.holds.active.keys() <= state.tenants.keys()
+    return log.guards.warnings(state)
+
+
+@pytest.mark.parametrize("target", [s.Target("ann"), EVERYTHING], ids=lambda each: each.kind)
+@pytest.mark.parametrize("taking", ["redaction", "erasure"])
+@simulated(nodes=1)
+async def test_a_redaction_or_an_erasure_breaches_a_hold_whichever_side_of_a_fork_wins(shop, taking, target):
+    await ticket_of_two(shop)
+    await shop.store(of("hers", "ann", revision=1, redact=True))
+    common = list(map(c.decode, shop.world.etcd.entries.raw))
+    holding = await logged_by(shop, hold(shop, target))
+    await release(shop)
+    call = shop.erase("bob") if taking == "erasure" else shop.store(of("shared", "ann", revision=1, redact=True))
+    taken = await logged_by(shop, call)
+    assert warnings_after_fork(shop, "hold wins", common, holding, taken)
+    assert warnings_after_fork(shop, "hold loses", common, taken, holding)
+    assert not warnings_after_fork(shop, "nothing taken", common, [], holding)
+    assert not warnings_after_fork(shop, "no tenant", [], [], holding)
+
+
+@simulated(nodes=1)
+async def test_a_redaction_that_brings_a_record_under_a_hold_is_no_breach(shop):
+    await ticket_of_two(shop)
+    await hold(shop)
+    await shop.store(of("his", "ann", revision=1, redact=True))
+    assert [each.breached for each in await holds(shop)] == [False]
 
 
 @simulated()

@@ -57,6 +57,11 @@ UPDATE holds SET is_breached = 1 WHERE tenant = ?1 AND NOT is_released AND posit
     SELECT hold FROM carray(?2) CROSS JOIN guards ON digest = value WHERE guards.position < ?3
 ))
 """  # noqa: E501
+_PLACED = "SELECT command FROM holds WHERE hold = ?"
+_TAKEN = """
+SELECT EXISTS (SELECT 1 FROM carray(?1) CROSS JOIN tombstones ON digest = value)
+OR EXISTS (SELECT 1 FROM carray(?1) CROSS JOIN redactions ON record = value WHERE position > ?2)
+"""
 _DEFERRAL = "digest, kind, sought, lowered, reference, token, owed_at"
 _WAS_PENDING = "position <= ?3 AND (ended_at = 0 OR ended_at > ?3)"
 
@@ -79,10 +84,17 @@ class GuardIndex:
         self._db = db
         self.tenants = {tenant for (tenant,) in db.execute("SELECT tenant FROM holds WHERE NOT is_released")}
 
-    def note_erasure(self, tenant: bytes, digests: list[bytes], position: int) -> None:
-        """Of new tombstones in one of `tenants`. A guard in the same entry came too late: no reply had relied on it."""
-        if digests:
-            self._db.execute(_BREACH, (tenant, _array(digests), position))
+    def note_erasure(self, command: c.Erase, added: list[bytes], entry: c.Entry) -> None:
+        """Of new tombstones in one of `tenants`. A guard in the same entry came too late: no reply had relied on it.
+
+        A primary judges its own redactions, and unlinks their keys in the same entry. A rescued one comes alone.
+        """
+        if isinstance(command, c.Redact):
+            judged = {key for each in entry.commands if type(each) is c.UnlinkSubjects for key in each.records}
+            pairs, is_new = zip(unpack(command.digests), command.new_keys, strict=True), set(added).__contains__
+            added = [new.record for erasure, new in pairs if is_new(erasure) and new.key not in judged]
+        if added:
+            self._db.execute(_BREACH, (command.tenant, _array(added), entry.position))
 
     def add(self, command: c.HoldCommand, entry: c.Entry) -> None:
         db, tenant, position = self._db, command.tenant, entry.position
@@ -127,9 +139,9 @@ class GuardIndex:
     def _guard(self, command: c.PlaceHold | c.Guard, digests: bytes, position: int, are_targets: bool) -> None:
         row = _array(sorted(set(unpack(digests)))), command.hold, position, are_targets
         added = [digest for (digest,) in self._db.execute(_ADD_GUARDS, row)] if digests else []
-        query = "SELECT 1 FROM carray(?) JOIN tombstones ON digest = value LIMIT 1"
-        if command.is_rescued and added and self._db.execute(query, (_array(added),)).get:
-            self._db.execute("UPDATE holds SET is_breached = 1 WHERE hold = ?", (command.hold,))
+        if command.is_rescued and added and (placed := self._db.execute(_PLACED, (command.hold,)).get):
+            is_taken = self._db.execute(_TAKEN, (_array(added), _decode(placed).erased_at)).get
+            self._db.execute("UPDATE holds SET is_breached = 1 WHERE hold = ? AND ?", (command.hold, is_taken))
 
 
 class Guards:
@@ -176,14 +188,15 @@ class Guards:
         return [digest for (digest,) in self._db.execute(query, (hold,))]
 
     def owners(self, hold: bytes) -> Mapping[bytes, bytes]:
-        return _decode(self._db.execute("SELECT command FROM holds WHERE hold = ?", (hold,)).get).owners
+        return _decode(self._db.execute(_PLACED, (hold,)).get).owners
 
     def breached(self) -> set[bytes]:
-        """Of the holds that are not released."""
+        """Of the holds that are not released. `Hold.is_breached` has the rest."""
         return {hold for (hold,) in self._db.execute("SELECT hold FROM holds WHERE is_breached AND NOT is_released")}
 
-    def warnings(self) -> list[str]:
-        if not (count := len(self.breached())):
+    def warnings(self, state: ClusterState) -> list[str]:
+        wide = (key for holds in state.holds.active.values() for key, hold in holds.items() if hold.is_breached)
+        if not (count := len(self.breached().union(wide))):
             return []
         problem = "an erasure from a fork of the control log has taken what was held"
         return [f"{count:,} legal hold{'s are' if count > 1 else ' is'} breached: {problem}. See `efface hold list`"]

@@ -13,6 +13,7 @@ class Hold(Struct, array_like=True):
     position: int
     has_everything: bool = False
     is_in_force: bool = False
+    is_breached: bool = False  # only of one on everything that a fork had lost, since that has no guards to compare
 
 
 class Holds(Struct):
@@ -24,14 +25,16 @@ class Holds(Struct):
     def get(self, tenant: bytes, hold: bytes) -> Hold | None:
         return self.active.get(tenant, {}).get(hold)
 
-    def apply(self, command: c.HoldCommand, position: int) -> None:
+    def apply(self, command: c.HoldCommand, position: int, erased_at: int) -> None:
         tenant = command.tenant
         match command:
             case c.PlaceHold() if command.hold not in self.released:
                 new = Hold(command.id, command.fingerprint, command.at_ms, position)
                 hold = self.active.setdefault(tenant, {}).setdefault(command.hold, new)
                 if hold is new or command.is_rescued:
-                    hold.has_everything |= command.whole in unpack(command.targets)
+                    if command.whole in unpack(command.targets) and not hold.has_everything:
+                        hold.has_everything = True
+                        hold.is_breached = command.is_rescued and erased_at > command.erased_at
                     hold.is_in_force, self.guarded_at[tenant] = False, position
             case c.Guard():
                 self.guarded_at[tenant] = position

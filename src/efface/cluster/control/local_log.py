@@ -99,8 +99,8 @@ class LocalLog:
                             erased.append(([digest for (digest,) in added], entry.position))
                             if isinstance(command, c.Redact):
                                 redactions.index(self._db, command, entry.position)
-                            elif command.tenant in self._guard_index.tenants:
-                                self._guard_index.note_erasure(command.tenant, *erased[-1])
+                            if command.tenant in self._guard_index.tenants:
+                                self._guard_index.note_erasure(command, erased[-1][0], entry)
                         case c.OpenRequest():
                             requests.index(self._db, command, entry)
                         case c.LogLowered():

@@ -28,7 +28,10 @@ def rescued(forked: Iterable[c.Entry]) -> Iterator[c.Entry]:
                 taken = [pair for pair in _pairs(command.subjects) if logged_at.get(pair, 0) <= command.seen]
                 retracted_at |= dict.fromkeys(taken, entry.position)
                 commands.append(replace(command, seen=min(command.seen, before)))
-            elif isinstance(command, c.LogSubjects | c.LogReached | c.OpenRequest | c.PlaceHold | c.Guard):
+            elif isinstance(command, c.PlaceHold):
+                erased_at = min(command.erased_at, before or command.erased_at)
+                commands.append(replace(command, erased_at=erased_at, is_rescued=True))
+            elif isinstance(command, c.LogSubjects | c.LogReached | c.OpenRequest | c.Guard):
                 commands.append(replace(command, is_rescued=True))
             elif isinstance(command, c.SetVersion):  # files may have its formats, and later commands may need it
                 commands.append(c.SetVersion(command.version))

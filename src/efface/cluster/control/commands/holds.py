@@ -2,6 +2,7 @@
 
 from typing import ClassVar, NamedTuple
 
+from efface.base.spellings import SubjectMatch
 from efface.cluster.control.commands.base import Base
 
 
@@ -19,6 +20,8 @@ class PlaceHold(Base):
     whole: bytes  # the digest of `everything`, which every hold guards
     at_ms: int
     by: str
+    subject_match: SubjectMatch  # as in `Erase`
+    erased_at: int  # the tenant's last erasure before it. A log that wins over a fork may have later ones
     is_rescued: bool = False
 
 
