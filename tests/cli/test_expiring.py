@@ -6,8 +6,10 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from efface.api.schemas import StoredRecord
 from efface.cli.exits import Exit
 from efface.client import AmbiguousFilter, Chunk, Client, Record, Refused
+from efface.client.expiring import Expiry
 
 OLD = '{"meta": {"n": {"$lt": 1500}}}'
 
@@ -220,3 +222,10 @@ def test_a_path_is_checked_as_a_key_is_and_alternatives_are_refused(efface, clie
     assert '["web"]' in efface("expire", tenant, "--filter", '{"meta": {"via.channel": "web"}}', "--dry-run")
     assert client.expire(tenant, meta={"via.channel": "web"}).deleted == 1
     assert left(client, tenant) == ["r1", "r2"]
+
+
+def test_a_record_that_an_earlier_node_takes_to_lack_a_path_is_not_deleted():
+    expiry = Expiry({"legal.keep": {"$exists": False}})
+    with pytest.raises(AmbiguousFilter, match="finish the upgrade"):
+        expiry.add([StoredRecord("r", 1, ["ada"], [], {"legal": {"keep": True}}, [])])
+    assert not expiry.deletions

@@ -42,6 +42,8 @@ def doubt_about(meta: Mapping[str, Any], name: str, condition: Any) -> str | Non
     if (stored := values_at(meta, name)) is None:
         near = next((key for key in (_paths(meta) if "." in name else meta) if _loosely(key) == _loosely(name)), None)
         return None if near is None else f"has the key {near!r}, and not {name!r}; spell the key as it is stored"
+    if is_operation(condition) and condition.get("$exists") is False:
+        return f"has {name!r}, and a node of an earlier release reads no paths; finish the upgrade first"
     for value in _values(stored) if is_operation(condition) else ():
         if doubt := next(_doubts(value, condition), None):
             return f"has {_shown(value)} in {name!r}, {doubt}"
