@@ -25,3 +25,4 @@ def test_each_option_changes_the_hits(efface, cluster, client):
     assert found("--vector", "[1,0]", "--weights", "1", "2") == ["exact", "near"]
     assert found("--meta", '$or:=[{"via.channel": "web"}, {"via.channel": "chat"}]') == ["near"]
     assert "needs both" in efface("search", tenant, "card", "--weights", "1", "2", code=Exit.FAILED)
+    assert "from 0 to 10" in efface("search", tenant, "card", "--weights", "nan", "2", code=Exit.BAD_INPUT)

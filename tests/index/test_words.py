@@ -200,3 +200,7 @@ def test_tied_hits_whose_keys_share_32_bits_come_in_one_order(make_node, rng, as
 )
 def test_a_phrase_is_whole_words_in_a_row(phrase, holder, other):
     assert (phrase_test(phrase)(holder), phrase_test(phrase)(other)) == (True, False)
+
+
+def test_a_phrase_with_no_word_leaves_a_hybrid_search_its_nearest_hits():
+    assert phrase_test("?")("card declined")

@@ -1,5 +1,6 @@
 """`efface search`."""
 
+import math
 import re
 import sys
 from collections.abc import Iterator
@@ -98,6 +99,8 @@ def search(
     """Search a tenant by words, by a vector or by both."""
     if not words and vector is None:
         raise click.UsageError("give words to search for, a --vector or both")
+    if weights and not all(map(math.isfinite, weights)):
+        raise click.UsageError(f"each of --weights is a number from 0 to {limits.WEIGHT}")
     text = " ".join(words) if words else None
     found = client.search(
         tenant,

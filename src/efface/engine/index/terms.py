@@ -85,7 +85,8 @@ def delimited(text: str) -> bytes:
 
 def phrase_test(phrase: str) -> Callable[[str], bool]:
     """Tells whether a text has the phrase's whole words in a row, in either of its readings."""
-    sought = _in_a_row(rendered(phrase))
+    if (sought := _in_a_row(rendered(phrase))).isspace():  # as with `"match": "all"`, no word narrows nothing
+        return lambda _: True
 
     def holds_it(text: str) -> bool:
         if not has_escapes(text):
