@@ -5,21 +5,19 @@ python benchmarks/answers.py [--records 1000000] [--shards 1] [--tenants 0] [--c
 The kinds of call take turns. With `--tenants`, each call goes to any of so many further tenants, of ten records each.
 """
 
-import argparse
 import itertools
 import random
 import statistics
 import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 from langchain_core.documents import Document
 from langchain_core.embeddings import DeterministicFakeEmbedding
+from three_nodes import options, three_nodes
 
 from efface.client import Artifact, Chunk, Client, Parent, Record, pack_vector
 from efface.client.worker import Content, Worker
@@ -99,9 +97,9 @@ def time_rebuilds(client: Client, first: int, keys: list[str]) -> None:
     assert all(each and list(each.meta) == keys for each in rebuilt)
 
 
-def time_import(cluster: LocalCluster, folder: Path, impersonal: bool) -> None:
+def time_import(cluster: LocalCluster, impersonal: bool) -> None:
     rows = (f"i{next(NUMBERS)},{'' if impersonal else 'somebody'},{TEXT.replace(',', '')}\n" for _ in range(10_000))
-    (file := folder / "rows.csv").write_text("id,subjects,text\n" + "".join(rows))
+    (file := cluster.folder / "rows.csv").write_text("id,subjects,text\n" + "".join(rows))
     command = [sys.executable, "-m", "efface", "import", "large", str(file), "-c", str(cluster.client_toml)]
     start_s = time.perf_counter()
     subprocess.run(command + ["--impersonal"] * impersonal, check=True, capture_output=True)
@@ -109,16 +107,8 @@ def time_import(cluster: LocalCluster, folder: Path, impersonal: bool) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in {"records": 1_000_000, "shards": 1, "tenants": 0, "calls": 200, "rounds": 3}.items():
-        parser.add_argument(f"--{name}", type=int, default=default)
-    given = parser.parse_args()
-    settings = {"workers": 1, "stores": 2, "snapshot_interval_s": 0, "audit_pause_s": 3600, "builtin_workers": False}
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        LocalCluster(Path(folder), shards=4, **settings) as cluster,
-        Client(cluster.client_toml) as client,
-    ):
+    given = options(__doc__, records=1_000_000, shards=1, tenants=0, calls=200, rounds=3)
+    with three_nodes() as (cluster, client):
         client.put_tenant("large", shards=given.shards)
         tenants = [f"t{number}" for number in range(given.tenants)]
         with ThreadPoolExecutor(4) as pool:
@@ -129,7 +119,7 @@ def main() -> None:
             time_calls(calls_of(client, 10 if tenants else given.records), tenants or ["large"], given.calls)
             for is_new in () if tenants else (False, True):
                 time_rebuilds(client, 10_000 * (2 * turn + is_new), ["queue"] * is_new)
-                time_import(cluster, Path(folder), is_new)
+                time_import(cluster, is_new)
 
 
 if __name__ == "__main__":

@@ -5,17 +5,14 @@ python benchmarks/holds.py [--records 1000000] [--tenants 0]
 The data are those of privacy_requests.py, where one agent has a tenth of the large tenant's records.
 """
 
-import argparse
 import contextlib
 import itertools
-import tempfile
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from privacy_requests import BATCH, fill_large, fill_small, timed
+from privacy_requests import BATCH, fill_large, fill_small
+from three_nodes import options, three_nodes, timed
 
 from efface.client import Chunk, Client, Deferred, Record, Target
-from efface.node.local import LocalCluster
 
 ROUNDS = 5
 
@@ -65,16 +62,8 @@ def time_small(client: Client, tenants: int) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--records", type=int, default=1_000_000)
-    parser.add_argument("--tenants", type=int, default=0)
-    given = parser.parse_args()
-    settings = {"workers": 1, "stores": 2, "snapshot_interval_s": 0, "audit_pause_s": 3600, "builtin_workers": False}
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        LocalCluster(Path(folder), shards=4, **settings) as cluster,
-        Client(cluster.client_toml) as client,
-    ):
+    given = options(__doc__, records=1_000_000, tenants=0)
+    with three_nodes() as (_, client):
         if given.tenants:
             return time_small(client, given.tenants)
         with ThreadPoolExecutor(4) as pool:

@@ -5,28 +5,15 @@ python benchmarks/lone_erasures.py [--tenants 400] [--records 50] [--rate 40] [-
 Each round erases one person of two records in every tenant. At a rate of 0.5, each erasure has a purge of its own.
 """
 
-import argparse
-import tempfile
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
-import psutil
+from three_nodes import cpu_s, options, three_nodes
 
 from efface import Client
-from efface.node.local import LocalCluster
 
 DIM, IDLE_S = 384, 5
-
-
-def cpu_s(cluster: LocalCluster) -> Counter[str]:
-    used: Counter[str] = Counter()
-    for node in range(len(cluster.urls)):
-        for process in psutil.Process(cluster.pid(node)).children(recursive=True):
-            used[process.name().removeprefix("efface-").rstrip("0123456789- ")] += sum(process.cpu_times()[:2])
-    return used
 
 
 def fill(client: Client, tenant: int, records: int) -> None:
@@ -51,18 +38,8 @@ def erase_in_each(client: Client, tenants: int, person: str, rate: float) -> Non
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--tenants", type=int, default=400)
-    parser.add_argument("--records", type=int, default=50, help="of each tenant")
-    parser.add_argument("--rate", type=float, default=40)
-    parser.add_argument("--rounds", type=int, default=3)
-    given = parser.parse_args()
-    settings = {"workers": 1, "stores": 2, "snapshot_interval_s": 0, "audit_pause_s": 3600}
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        LocalCluster(Path(folder), **settings) as cluster,
-        Client(cluster.client_toml) as client,
-    ):
+    given = options(__doc__, tenants=400, records=50, rate=40.0, rounds=3)
+    with three_nodes(shards=None, builtin_workers=True) as (cluster, client):
         for tenant in range(given.tenants):
             fill(client, tenant, given.records)
         for person in range(given.rounds):

@@ -6,16 +6,14 @@ With `--tenants` there are only small ones. Each has an alias and four records, 
 a dotted address, for which a match must look at tags. In the large one, one agent has a tenth of the records.
 """
 
-import argparse
 import itertools
 import random
 import subprocess
 import sys
-import tempfile
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+
+from three_nodes import options, three_nodes, timed
 
 from efface.client import Artifact, Chunk, Client, Parent, Record
 from efface.node.local import LocalCluster
@@ -32,17 +30,10 @@ def fill_large(client: Client, first: int) -> None:
 
 def fill_small(client: Client, number: int) -> None:
     people = ["user-1"] * 3 + [f"some.body{number}@example.org" if number % 2 else "user-2"]
-    client.put_records(f"t{number}", [Record(f"r{at}", [who], [Chunk("a ticket")]) for at, who in enumerate(people)])
+    metas = [{"closed_at": day} for day in ["2999-01-01"] * 3 + ["2001-02-03"]]
+    records = [Record(f"r{at}", [who], [Chunk("a ticket", [1, at])], meta=metas[at]) for at, who in enumerate(people)]
+    client.put_records(f"t{number}", records)
     client.put_aliases(f"t{number}", "user-1", [f"person{number // TENANTS_A_PERSON}@example.org"], revision=1)
-
-
-def timed(name: str, rounds: int, call: Callable[[], object]) -> None:
-    took_ms = []
-    for _ in range(rounds):
-        start_s = time.perf_counter()
-        call()
-        took_ms.append(1000 * (time.perf_counter() - start_s))
-    print(f"{name}: {', '.join(f'{each:.0f}' for each in took_ms)} ms", flush=True)
 
 
 def time_all(cluster: LocalCluster, client: Client, address: Callable[[], str], rounds: int) -> None:
@@ -92,16 +83,8 @@ def time_large(cluster: LocalCluster, client: Client, records: int, rounds: int)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in {"records": 1_000_000, "shards": 1, "tenants": 0, "rounds": 5}.items():
-        parser.add_argument(f"--{name}", type=int, default=default)
-    given = parser.parse_args()
-    settings = {"workers": 1, "stores": 2, "snapshot_interval_s": 0, "audit_pause_s": 3600, "builtin_workers": False}
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        LocalCluster(Path(folder), shards=4, **settings) as cluster,
-        Client(cluster.client_toml) as client,
-    ):
+    given = options(__doc__, records=1_000_000, shards=1, tenants=0, rounds=5)
+    with three_nodes() as (cluster, client):
         if given.tenants:
             with ThreadPoolExecutor(64) as pool:
                 list(pool.map(lambda number: fill_small(client, number), range(given.tenants)))

@@ -6,20 +6,17 @@ A tenth of the records are due, and an answer quotes one in ten of those. With `
 over so many tenants of ten records each, and otherwise a dry run and two runs over one large tenant.
 """
 
-import argparse
-import tempfile
 import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
-from pathlib import Path
 
 import numpy as np
+from three_nodes import options, three_nodes
 
 from efface.client import Artifact, Chunk, Client, Parent, Record, Rule, pack_vector
-from efface.node.local import LocalCluster
 
 DIM, BATCH = 16, 1000
 RULES = [Rule("closed_at", 730)]
@@ -98,16 +95,8 @@ def time_night(client: Client, count: int) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    for name, default in {"records": 1_000_000, "shards": 1, "tenants": 0}.items():
-        parser.add_argument(f"--{name}", type=int, default=default)
-    given = parser.parse_args()
-    settings = {"workers": 1, "stores": 2, "snapshot_interval_s": 0, "audit_pause_s": 3600, "builtin_workers": False}
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        LocalCluster(Path(folder), shards=4, **settings) as cluster,
-        Client(cluster.client_toml) as client,
-    ):
+    given = options(__doc__, records=1_000_000, shards=1, tenants=0)
+    with three_nodes() as (_, client):
         if given.tenants:
             time_night(client, given.tenants)
         else:
