@@ -29,6 +29,7 @@ def test_an_erasure_fails_while_it_is_deferred_and_the_release_completes_it(effa
     ]
     request = "request", "erase", f"DSR {case}", "bob", "--tenant", tenant, "--yes", "--wait"
     assert "a legal hold defers" in efface(*request, code=Exit.FAILED)
+    assert client.wait_for_request(f"DSR {case}", timeout_s=0).state == "held"
     assert "legal hold" in efface("erase", tenant, "--everything", "--confirm", tenant, code=Exit.FAILED)
     [listed] = efface("hold", "list", "--tenant", tenant, "--json")["holds"]
     assert (listed["id"], listed["deferred"], [each.id for each in client.scan(tenant)]) == ("LIT/1", 1, ["shared"])

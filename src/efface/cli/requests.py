@@ -124,7 +124,7 @@ def erase(
             click.echo(_table(found.matches), err=True)
             confirm(f"Erase {counted(len(found.matches), 'subject')} for ever?" if found.matches else "Log that?")
     status = _create(client, request_id, "erasure", subjects, tenants)
-    _report(client.wait_for_request(request_id) if wait and not status.held else status, as_json)
+    _report(client.wait_for_request(request_id) if wait else status, as_json)
 
 
 @request.command()
@@ -145,8 +145,7 @@ def access(client: Client, request_id: str, subjects: tuple[str, ...], tenants: 
 @with_client
 def status(client: Client, request_id: str, tenant: str | None, wait: bool, as_json: bool) -> None:
     """Show a request's state."""
-    found = client.get_request(request_id, tenant=tenant)
-    _report(client.wait_for_request(request_id, tenant=tenant) if wait and not found.held else found, as_json)
+    _report((client.wait_for_request if wait else client.get_request)(request_id, tenant=tenant), as_json)
 
 
 @request.command()

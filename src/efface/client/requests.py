@@ -13,6 +13,7 @@ T = TypeVar("T")
 Tenants = Literal["*"] | Iterable[str]
 
 POLL_S = 0.5
+AT_REST = "complete", "unmatched", "held"
 MATCH_PATIENCE_S = 40.0  # a node waits 30 s for its shards
 
 
@@ -78,9 +79,9 @@ class RequestCalls:
     async def wait_for_request(
         self, request_id: str, *, tenant: str | None = None, timeout_s: float | None = None
     ) -> r.RequestStatus:
-        """Returns once it is `complete` or `unmatched`, or raises TimeoutError."""
+        """Returns once it is `complete`, `unmatched` or `held`, which may last for years, or raises TimeoutError."""
         began_s = time.monotonic()
-        while (status := await self.get_request(request_id, tenant=tenant)).state not in ("complete", "unmatched"):
+        while (status := await self.get_request(request_id, tenant=tenant)).state not in AT_REST:
             if timeout_s is not None and time.monotonic() - began_s >= timeout_s:
                 raise TimeoutError(f"the request is still {status.state}")
             await self._session.transport.sleep(POLL_S)
