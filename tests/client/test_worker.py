@@ -180,6 +180,9 @@ def test_the_old_model_serves_until_the_command_finishes_the_change(client, own,
     new.embed(lambda texts: [[0, text == "a", text == "b"] for text in texts])
     assert client.reembed(tenant, model="other", keep_serving=True).records == 2
     assert efface("reembed", tenant, "--cancel", "--yes", "--json")["next_model"] is None
+    shown = efface("reembed", tenant, "--model", "third", "--keep-serving")
+    assert shown.splitlines()[1:] == ["The old model keeps serving until --finish."]
+    client.cancel_reembed(tenant)
     assert efface("reembed", tenant, "--model", "large", "--dim", "3", "--keep-serving", "--json")["records"] == 2
     with pytest.raises(Refused, match="2 items lack"):
         client.finish_reembed(tenant, "large")

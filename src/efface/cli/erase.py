@@ -181,7 +181,7 @@ def _settle_near(preview: Preview, unasked: bool) -> None:
     if unasked:
         raise Stop(
             Exit.NOT_CONFIRMED,
-            "nothing was erased, because some stored ids are spelled almost like a target.",
+            "nothing was erased, because some stored ids are spelled almost like a target, or have it as an alias.",
             "Pass --include-near to erase them too, or --ignore-near if they are other people.",
         )
     try:

@@ -137,7 +137,8 @@ def reembed(
     if as_json:
         print_json(reply)
     else:
-        say("\n".join(lines))
+        for line in lines:
+            say(line)
     while wait and (info := client.get_tenant(tenant)) and _lacks_vectors(info):
         time.sleep(POLL_S)
 

@@ -143,7 +143,8 @@ class Preview:
             names = marked | {name: marked.get(name, "") for name in reaches.lost_artifacts or ()}
             yield from _listed([name + mark for name, mark in names.items()], lost)
         if mixed := count("lost_shared_artifacts"):
-            yield f"{about}{counted(mixed, 'lost artifact')} also covered records that stay, and must be posted again."
+            yield f"{about}{counted(mixed, 'lost artifact')} also covered records that stay."
+            yield "Make such artifacts anew from those records, if you still need them."
 
     def _doubts(self) -> Iterator[str]:
         if held := [item for item in self.items if item.reach.held_by]:
@@ -168,7 +169,7 @@ class Preview:
                 hint = "  (if this is a hash, give the id itself)" if _HASH.fullmatch(item.target.name) else ""
                 yield f"  {item.label}{hint}"
         if near := self.near:
-            yield f"Spelled almost like a target, and not erased with it, {counted(len(near), 'stored id')}:"
+            yield f"Left out, but spelled almost like a target or having it as an alias, {counted(len(near), 'id')}:"
             yield from _listed(list(map(_spelled_out, near)), len(near))
 
 

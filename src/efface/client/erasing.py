@@ -39,8 +39,9 @@ class HasNearIds(Refused):
         super().__init__(
             409,
             "has_near_ids",
-            f"the targets are erased, but {count} stored ids are spelled almost like them and are still served. See"
-            ' `.near`, and repeat the call with near="include" to erase them too, or "ignore" if they are other people',
+            f"the targets are erased, but {count} stored ids are spelled almost like them or have them as aliases, and"
+            ' are still served. See `.near`, and repeat the call with near="include" to erase them too, or "ignore" if'
+            " they are other people",
         )
 
 

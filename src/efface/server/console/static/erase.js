@@ -162,7 +162,7 @@ function nearOffer(near, results, include) {
   };
   const several = near.length > 1;
   return [
-    notice("warn", `${atLeast(results)}${count(near.length, "stored id is", "stored ids are")} spelled almost the same, and would stay.`),
+    notice("warn", `${atLeast(results)}${count(near.length, "stored id is", "stored ids are")} spelled almost the same or linked by an alias, and would stay.`),
     markedList("Near spellings", near.map((id) => [id, several ? tick(id) : null])),
     el("p", { class: "row" }, el("button", { onclick: () => include(near) }, several ? "Include them all" : "Include them"), several && some),
   ];
@@ -218,7 +218,7 @@ function confirmation(request, { results, unknown_tenant, unread_stores }, near,
     "fieldset",
     {},
     el("p", {}, "An erasure cannot be undone, and its id can never be used again in this tenant."),
-    declined && el("label", { class: "check" }, declined, "The ids spelled almost the same are other people: leave them"),
+    declined && el("label", { class: "check" }, declined, "The ids that would stay are other people: leave them"),
     anyway && el("label", { class: "check" }, anyway, unread ? "Erase the ids that may be in an unread store" : "Also block what matches nothing now"),
     leave && el("label", { class: "check" }, leave, "Leave those ids out, with any rows that they have there"),
     typed && field(["To erase everything of ", name(tenant), ", type its name"], typed),
