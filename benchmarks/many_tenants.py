@@ -74,7 +74,8 @@ class Trial:
     def route(self, method: str, path: str, body: dict[str, str] | None = None) -> None:
         """One that only the console calls."""
         headers = {"Authorization": f"Bearer {self.cluster.token}", "Content-Type": "application/json"}
-        request = Request(self.cluster.urls[0] + path, body and json.dumps(body).encode(), headers, method=method)
+        data = json.dumps(body).encode() if body else None
+        request = Request(self.cluster.urls[0] + path, data, headers, method=method)
         self.time(f"{method} {path}", FAST_CALLS, lambda: urlopen(request).read())
 
     def holds(self) -> None:

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import psutil
 
@@ -24,7 +25,7 @@ def options(description: str | None, **defaults: float) -> argparse.Namespace:
 
 
 @contextmanager
-def three_nodes(shards: int | None = 4, **settings: object) -> Iterator[tuple[LocalCluster, Client]]:
+def three_nodes(shards: int | None = 4, **settings: Any) -> Iterator[tuple[LocalCluster, Client]]:
     with (
         tempfile.TemporaryDirectory() as folder,
         LocalCluster(Path(folder), shards=shards, **SETTINGS | settings) as cluster,
