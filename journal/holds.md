@@ -53,6 +53,7 @@ These were weighed against the code. Only those in bold were built.
 
 - **A hold on 400,000 records was not in force after four minutes,** on a crowded machine. A call waits 12 s, and each repeat began another scan beside the last.
   A primary now scans once for each hold, and repeats join that.
+- **Guards in the order of their records cost a page each.** For 600,000, SQLite wrote 5,396 MiB on each node, in 14.4 s of CPU. Sorted 65,536 at a time, it writes 331 MiB in 2.2 s.
 - **That hold made its shard's failover take 45 s,** for all tenants. The wait protected nothing, since erasures need no primary. Only a start after a loss now waits for the whole scan.
 - **A record that a restore had lost counted as a marker.** The held person's own deferred erasure took its id, so her source could not send it again, and a purger would delete her rows.
 - **A purger was told to delete a held person's row** if its record's id had been erased. The order of that erasure and the hold now decides.

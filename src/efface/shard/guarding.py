@@ -31,6 +31,7 @@ from efface.shard.replication.primary import Primary
 
 DIGESTS_A_STEP = 1024
 HOLDS_A_STEP = 16
+GUARDS_A_SORT = 1 << 16
 GUARDS_A_COMMAND = 2048  # each node's log process indexes them in one step
 
 
@@ -63,7 +64,8 @@ class ListUnheld(calls.ReadRanges[list[bytes]]):
 
 
 async def log_guards(primary: Primary, tenant: bytes, guards: Guards) -> None:
-    parts = ((hold, part) for hold, digests in guards.items() for part in in_parts(digests, GUARDS_A_COMMAND, _one))
+    """In the order of their digests, or nearly each would cost every node the write of a page."""
+    parts = ((hold, part) for hold, its in guards.items() for part in in_parts(sorted(its), GUARDS_A_COMMAND, _one))
     commands = (c.Guard(tenant, hold, b"".join(part)) for hold, part in parts)
     for some in in_parts(commands, GUARDS_A_COMMAND * DIGEST_BYTES, lambda command: len(command.digests)):
         await primary.propose(*some)
@@ -111,11 +113,15 @@ async def guard_records(primary: Primary, tenant: bytes, hold: bytes) -> None:
     """Of the records that are here now. A write guards its own."""
     if not (slice_ := _held_slice(primary, tenant, hold)) or primary.state.holds.active[tenant][hold].has_everything:
         return
-    table, holding = slice_.catalog.heads, Holding(slice_.context, tenant)
+    table, holding, due = slice_.catalog.heads, Holding(slice_.context, tenant), Guards()
 
     async def guard(heads: list[Head]) -> None:
         ids = holding.ids(head.key for head in heads)
-        await log_guards(primary, tenant, holding.unguarded({ids[head.key]: head for head in heads}))
+        for each, digests in holding.unguarded({ids[head.key]: head for head in heads}).items():
+            due.setdefault(each, {}).update(digests)
+        if sum(map(len, due.values())) >= GUARDS_A_SORT:
+            await log_guards(primary, tenant, due)
+            due.clear()
         slice_.require_open()
 
     async for _, keys, _, rows in _covered(slice_, hold):
@@ -125,6 +131,7 @@ async def guard_records(primary: Primary, tenant: bytes, hold: bytes) -> None:
             await guard([head for head in heads if not head.deleted or is_lost(slice_.catalog, head)])
         async for heads in paced(_lost_redactions(slice_, keys), DIGESTS_A_STEP // 4):
             await guard(heads)
+    await log_guards(primary, tenant, due)
 
 
 def _lost_redactions(slice_: Slice, targets: list[bytes]) -> list[Head]:

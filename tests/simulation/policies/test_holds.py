@@ -12,6 +12,7 @@ from efface.api import holds as h
 from efface.api import limits, outside
 from efface.api import retention as rt
 from efface.api import schemas as s
+from efface.base.digests import unpack
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
@@ -447,6 +448,18 @@ async def test_a_hold_that_takes_longer_to_guard_than_a_call_waits_comes_into_fo
     with slow_guarding(scans := []):
         assert await within(60, partial(shop.once, "put_hold", h.NewHold(targets(["ann"])), "LIT-1"))
     assert (len(scans), await erase(shop, "bob")) == (2, [["LIT-1"]])
+
+
+@pytest.mark.parametrize("sorted_at_once", [1, guarding.GUARDS_A_SORT])
+@simulated(nodes=1)
+async def test_the_guards_of_many_records_are_logged_once_and_in_order(shop, sorted_at_once):
+    await shop.store(*(of(f"r{n}", "ann", f"p{n}") for n in range(1500)))
+    with patch.object(guarding, "GUARDS_A_SORT", sorted_at_once):
+        entries = await logged_by(shop, hold(shop))
+    guards = [list(unpack(each.digests)) for entry in entries for each in entry.commands if type(each) is c.Guard]
+    logged = [digest for some in guards for digest in some]
+    assert len(logged) == len(set(logged)) == 3000
+    assert all(some == sorted(some) for some in (guards if sorted_at_once == 1 else [logged]))
 
 
 @simulated()
