@@ -16,7 +16,7 @@ from efface.proof.completion import Completion, custodians_digest, leaf
 from efface.proof.merkle import MerkleLog
 from efface.proof.receipt import Signer
 from tests.cluster.test_identity import certify, verified
-from tests.cluster.test_membership import SMALL, admit, command, settled
+from tests.cluster.test_membership import SMALL, admit, command, settled, start_newest
 from tests.cluster.traffic import wait_for
 from tests.set_up import founding_two_nodes
 
@@ -114,6 +114,22 @@ def test_a_replace_that_is_called_off_keeps_the_old_node(tmp_path):
         command(cluster, "remove", "n4", "--yes")
         assert listed_urls(cluster) == set(cluster.urls)
         assert [config.me.name for config in layout.load_nodes(tmp_path)] == ["n1", "n2", "n3"]
+
+
+def test_remove_follows_a_replacement_whose_new_node_has_yet_to_start(tmp_path, monkeypatch):
+    """As on Kubernetes, where the pod is still being scheduled when the chart has been applied."""
+
+    def start_once_awaited(line: str) -> None:
+        if "waiting for n4 to start" in line and len(cluster.configs) == 3:
+            start_newest(cluster)
+
+    monkeypatch.setattr(membership, "remark", start_once_awaited)
+    with LocalCluster(tmp_path, shards=1, **SMALL) as cluster:
+        command(cluster, "replace", "n1", cluster.reserve(), "--yes")
+        assert "add one first" in command(cluster, "remove", "n2", "--yes", exit_code=1)
+        told = command(cluster, "remove", "n1", "--yes", "--wait")
+        assert "once its replacement has started" in told and "n1 is removed" in told
+        settled(cluster, "n2", "n3", "n4")
 
 
 def test_a_lone_node_takes_no_third_before_the_second_has_started(tmp_path, monkeypatch):

@@ -80,9 +80,10 @@ def remove(folder: Path, name: str, yes: bool, wait: bool) -> None:
         _tell_of_wait(client, name)
         if not yes:
             confirm(f"Remove {name} at {url} for good?")
-        client.remove_node(name)
+        has_begun = _begin_removal(client, name)
         _bring_up_to_date(client, folder)
-    say(f"{name} is being removed. If it is running, leave it until it stops by itself.")
+    state = "is being removed" if has_begun else "will be removed once its replacement has started"
+    say(f"{name} {state}. If it is running, leave it until it stops by itself.")
     _tell_of_bundle(name)
     _see_off(folder, name, wait)
 
@@ -226,6 +227,17 @@ def _tell_of_wait(client: Client, name: str) -> None:
             f"{name} is away, and may still be running. Erasures of its shards hide at once, but complete only when it "
             f"has been away for {counted(minutes, 'minute')}, by when it has dropped its key."
         )
+
+
+def _begin_removal(client: Client, name: str) -> bool:
+    """False if the node cannot be spared yet, and goes by itself when the one that replaces it starts."""
+    try:
+        client.remove_node(name)
+    except Refused as refusal:
+        if refusal.code != "too_few_nodes" or not _is_outgoing(client.keys(), name):
+            raise
+        return False
+    return True
 
 
 def _find(known: s.Cluster, folder: Path, name: str) -> s.Node:
