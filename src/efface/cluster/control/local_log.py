@@ -48,6 +48,7 @@ CREATE TABLE IF NOT EXISTS checkpoint (only INTEGER PRIMARY KEY, state BLOB NOT 
 """
 _ADD_TOMBSTONES = "INSERT OR IGNORE INTO tombstones SELECT value, ? FROM carray(?) RETURNING digest"
 _ADD_LOWERED = "INSERT OR IGNORE INTO lowered SELECT value, ? FROM carray(?)"
+_ADD_REACHING = "INSERT OR IGNORE INTO reaching SELECT value, ? FROM carray(?)"
 _LOG_SUBJECT = """
 INSERT INTO subjects VALUES (?1, ?2, ?3, ?3)
 ON CONFLICT DO UPDATE SET position = min(position, ?3), latest = max(latest, ?3)
@@ -91,7 +92,9 @@ class LocalLog:
         with self._synced() if sync else contextlib.nullcontext(), self._db:
             for entry, raw in entries:
                 self._db.execute("INSERT INTO entries VALUES (?, ?)", (entry.position, raw))
-                for command in entry.commands:
+                if reached := [command for command in entry.commands if type(command) is c.LogReached]:
+                    self._add_reached(reached, entry.position)
+                for command in filter(c.is_applied, entry.commands):
                     match command:
                         case c.Erase():
                             digests = apsw.carray(tuple(sorted(unpack(command.digests))))
@@ -107,11 +110,6 @@ class LocalLog:
                             self._db.execute(
                                 _ADD_LOWERED, (entry.position, apsw.carray(tuple(unpack(command.digests))))
                             )
-                        case c.LogReached(records=records):
-                            starts = range(0, len(records), UNINDEXED_ROW_BYTES)
-                            rows = [(entry.position, records[at : at + UNINDEXED_ROW_BYTES]) for at in starts]
-                            self._db.executemany("INSERT INTO unindexed VALUES (NULL, ?, ?)", rows)
-                            self._db.execute("REPLACE INTO reaching VALUES (?, ?)", (command.tenant, entry.position))
                         case c.LogSubjects():
                             logged_at = 0 if command.is_backdated else entry.position
                             self._db.executemany(_LOG_SUBJECT, _rows(command.subjects, logged_at))
@@ -121,6 +119,13 @@ class LocalLog:
                             self._guard_index.add(command, entry)
         for some, position in erased:
             self._tombstone_filter.add(some, position)
+
+    def _add_reached(self, commands: list[c.LogReached], position: int) -> None:
+        """The tenants of an entry share rows and statements, since most have only a few records."""
+        records = b"".join([command.records for command in commands])
+        rows = [(position, records[at : at + UNINDEXED_ROW_BYTES]) for at in range(0, len(records), UNINDEXED_ROW_BYTES)]
+        self._db.executemany("INSERT INTO unindexed VALUES (NULL, ?, ?)", rows)
+        self._db.execute(_ADD_REACHING, (position, apsw.carray(tuple(sorted({each.tenant for each in commands})))))
 
     def index_reached(self) -> Iterator[None]:
         """A short step at a time. In the order of their digests, or nearly each would cost the write of a page."""

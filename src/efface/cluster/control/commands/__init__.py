@@ -88,6 +88,12 @@ class Entry(Struct, array_like=True, frozen=True, omit_defaults=True):
     proposals: tuple[int, ...] = ()  # the ids of those that the commands came in
 
 
+def is_applied(command: Command) -> bool:
+    """Whether the cluster state takes it. A purge logs a `LogReached` for each of its tenants, thousands at once.
+    Searches wait until their process has passed those, and only the local log and the ledger have a use for them."""
+    return type(command) is not recovery.LogReached or command.is_rescued
+
+
 def format_of(commands: Iterable[Command], version: int = SPOKEN.oldest) -> int:
     """Of an entry: the cluster's version, or a later one if nodes of that one could not read it."""
     return max(
