@@ -30,8 +30,8 @@ class Node:
         )
         self.indexing = Indexing(self.log, self.tombstone_filter)
 
-    def append(self, command):
-        entry = c.Entry(c.FORMAT, self.log.tip().position + 1, b"", 0, 0, [command])
+    def append(self, *commands):
+        entry = c.Entry(c.FORMAT, self.log.tip().position + 1, b"", 0, 0, list(commands))
         self.log.append([(entry, c.encode(entry))])
         return entry.position
 
@@ -92,3 +92,20 @@ def test_reached_records_are_found_at_each_step_of_their_indexing_also_if_two_ru
             node.append(c.LogReached(b"t", b"".join(late)))
         assert node.reader.reached(early + late, 1) == set(early)
     assert node.reader.reached(late, 3) == set(late) and not node.db.execute("SELECT 1 FROM unindexed").get
+
+
+def test_the_reached_records_of_many_tenants_take_few_statements_and_are_all_found():
+    node, tenants, statements = Node(0), digests(700), []
+    records = {tenant: digests(number % 4) for number, tenant in enumerate(tenants)}
+    commands = [
+        c.LogReached(tenant, b"".join(its), number == 5) for number, (tenant, its) in enumerate(records.items())
+    ]
+    node.db.exec_trace = lambda _, statement, __: statements.append(statement) or True
+    position = node.append(*commands, commands[1])
+    assert len(statements) < 15
+    reached = [record for its in records.values() for record in its]
+    assert all(node.reader.reaching({tenant: 0}, position) == [position] for tenant in tenants)
+    assert node.reader.reached(reached + digests(9), position) == set(reached)
+    list(node.log.index_reached())
+    assert node.reader.reached(reached + digests(9), position) == set(reached)
+    assert not node.reader.reached(reached, position - 1)

@@ -15,6 +15,7 @@ from efface.bundle.recovery_log.gate import FOLDER
 from efface.bundle.tail import TAIL
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog
+from efface.cluster.control.state import ClusterState
 from efface.server import erasing
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
@@ -162,6 +163,25 @@ async def test_an_entry_wakes_no_task_whose_condition_it_leaves_false(shop):
         await burst(shop, 200)
     waits = Counter(call.kwargs["only_if"] for call in wait.call_args_list if "only_if" in call.kwargs)
     assert 0 < max(waits.values()) <= shop.world.loop.now_s - began_s + 2
+
+
+@simulated(**SHAPE)
+async def test_no_process_that_searches_wait_for_applies_a_command_for_each_tenant_of_a_purge(shop):
+    def note(state, command):
+        applied[id(state)] += not isinstance(command, c.Erase)
+        apply(state, command)
+
+    applied, apply, shops = Counter(), ClusterState.apply, [shop.other(f"t{number}") for number in range(200)]
+    await asyncio.gather(*(each.store(record("a", "text", who="ada")) for each in shops))
+    with mock.patch.object(ClusterState, "apply", note):
+        erasures = await asyncio.gather(*(each.erase("ada") for each in shops))
+        for each, erasure in zip(shops, erasures, strict=True):
+            assert (await each.status_after(120, erasure)).state == "complete"
+        for node in shop.world.machines:  # the statuses have announced the log's end, which these must reach
+            assert not await shops[0].through(node).found("text")
+    logged = [command for raw in shop.world.etcd.entries.raw for command in c.decode(raw).commands]
+    assert sum(isinstance(command, c.LogReached) for command in logged) >= len(shops)
+    assert 0 < max(applied.values()) < len(shops) / 2, applied
 
 
 @simulated(nodes=1)

@@ -123,7 +123,9 @@ class LocalLog:
     def _add_reached(self, commands: list[c.LogReached], position: int) -> None:
         """The tenants of an entry share rows and statements, since most have only a few records."""
         records = b"".join([command.records for command in commands])
-        rows = [(position, records[at : at + UNINDEXED_ROW_BYTES]) for at in range(0, len(records), UNINDEXED_ROW_BYTES)]
+        rows = [
+            (position, records[at : at + UNINDEXED_ROW_BYTES]) for at in range(0, len(records), UNINDEXED_ROW_BYTES)
+        ]
         self._db.executemany("INSERT INTO unindexed VALUES (NULL, ?, ?)", rows)
         self._db.execute(_ADD_REACHING, (position, apsw.carray(tuple(sorted({each.tenant for each in commands})))))
 
