@@ -58,6 +58,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [A real failed `fdatasync`](failed-syncs.md)
 - [One log for everything](control-log.md)
 - [What an entry of the log costs](log-entries.md)
+- [Why searches stalled as a purge began](purge-start.md)
 - [A proposal lands in the control log once](proposals-land-once.md)
 - [What bounds each message](messages.md)
 - [The control log with ten years of tombstones](control-log-size.md)
