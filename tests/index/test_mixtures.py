@@ -23,25 +23,32 @@ def recall_and_rows(node, vectors, queries, allowed=True):
 
 
 @pytest.mark.parametrize(
-    ("noise", "kind", "count", "most_rows"),
+    ("noise", "kind", "count", "most_rows", "draws"),
     [
-        (0.2, "unclustered", 8000, 18_000),
-        (1, "unclustered", 500, 7000),
-        (1, "unclustered", 2000, 10_000),
-        (1, "narrow", 6000, 4000),
-        (1, "small topics", 6000, 13_000),
+        (0.2, "unclustered", 8000, 18_000, 5),  # one draw moves by 6% with the compiler's rounding
+        (1, "unclustered", 500, 7000, 1),
+        (1, "unclustered", 2000, 10_000, 1),
+        (1, "narrow", 6000, 4000, 1),
+        (1, "small topics", 6000, 13_000, 1),
     ],
 )
-async def test_recall_holds_for_vectors_that_are_unlike_the_earlier_ones(node, rng, noise, kind, count, most_rows):
-    vectors, queries = np.vstack([clustered(rng, 16_000, 64, noise), KINDS[kind](rng, count)]), KINDS[kind](rng, 150)
-    await node.load(numbered(vectors))
-    recall, rows = recall_and_rows(node, vectors, queries)
-    assert recall >= 0.95 and rows < most_rows
-    recall, rows = recall_and_rows(node, vectors, clustered(rng, 50, 64, noise))
-    assert recall >= 0.97 and rows < 2000
-    [part] = node.index._parts
-    part._follow(stored_rule(part.training, [packed_rule(part.training, part.rule)]))  # as during a start
-    assert node.recall(vectors, queries) >= 0.95
+async def test_recall_holds_for_vectors_that_are_unlike_the_earlier_ones(
+    make_node, rng, noise, kind, count, most_rows, draws
+):
+    scanned = []
+    for _ in range(draws):
+        vectors = np.vstack([clustered(rng, 16_000, 64, noise), KINDS[kind](rng, count)])
+        node, queries = make_node(), KINDS[kind](rng, 150)
+        await node.load(numbered(vectors))
+        recall, rows = recall_and_rows(node, vectors, queries)
+        assert recall >= 0.95
+        scanned.append(rows)
+        recall, rows = recall_and_rows(node, vectors, clustered(rng, 50, 64, noise))
+        assert recall >= 0.97 and rows < 2000
+        [part] = node.index._parts
+        part._follow(stored_rule(part.training, [packed_rule(part.training, part.rule)]))  # as during a start
+        assert node.recall(vectors, queries) >= 0.95
+    assert np.mean(scanned) < most_rows
 
 
 @pytest.mark.parametrize("seed", [0, 1, 2, 3])

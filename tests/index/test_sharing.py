@@ -14,7 +14,6 @@ import numpy as np
 import pytest
 
 from efface.base import memory
-from efface.engine.index.kernel import lib
 from efface.engine.native import build
 from tests.index.harness import clustered, digest, numbered, record
 from tests.index.searcher import ANCHORS, ERASED, SEARCHES, STOP, text_of
@@ -111,7 +110,7 @@ async def test_a_slice_of_several_parts(node, rng, monkeypatch):
     assert (await node.index.inspect(lambda key: True)).clean
 
 
-@pytest.mark.parametrize("level", range(lib.cpu_level()))
+@pytest.mark.parametrize("level", range(build.cpu_level()))
 def test_kernels_for_older_processors_pass_too(level):
     chosen = "any_dimension or (calibrated and clusters) or scores_are_bm25 or nothing_of_a_purged"
     chosen += " or (exact_through and 700)"
@@ -131,7 +130,7 @@ def test_the_kernel_passes_under_the_sanitizers(tmp_path):
     for source in build.FOLDER.glob("*.[ch]"):
         shutil.copy(source, tmp_path)
     checks = ["-O1", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
-    library = build.compile_folder(tmp_path / "kernel.so", [*build.kernel_flags(lib.cpu_level()), *checks])
+    library = build.compile_folder(tmp_path / "kernel.so", [*build.kernel_flags(build.cpu_level()), *checks])
     redirect = f"from efface.engine.native import build\nbuild.library_path = lambda _: {str(library)!r}\n"
     (tmp_path / "sitecustomize.py").write_text(redirect)
     settings = {"PYTHONPATH": str(tmp_path), "LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0"}

@@ -10,7 +10,7 @@ import numpy as np
 from cffi import FFI
 from numpy.typing import NDArray
 
-from efface.engine.native.build import FOLDER, api_checksum, library_path
+from efface.engine.native.build import FOLDER, api_checksum, cpu_level, library_path
 
 Pointer = Any  # cffi's values have no static types
 Array = NDArray[Any]
@@ -23,7 +23,7 @@ def _load() -> Any:
     portable = ffi.dlopen(str(library_path(0)))
     if not hasattr(portable, "api_checksum") or portable.api_checksum() != api_checksum():  # it would misread requests
         raise ImportError("the index's kernel is older than its sources: run `python -m efface.engine.native.build`")
-    level = portable.cpu_level()
+    level = cpu_level()
     ceiling = int(os.environ.get("EFFACE_KERNEL_LEVEL", level))
     return ffi.dlopen(str(library_path(min(level, ceiling))))
 

@@ -4,6 +4,7 @@ It needs no Python headers, and uses the `ziglang` package where there is no C c
 this file before any dependency is installed, so it imports only the standard library.
 """
 
+import contextlib
 import os
 import platform
 import shlex
@@ -26,6 +27,15 @@ _FLAGS_BY_LEVEL = [[], _AVX2, _AVX512] if platform.machine() == "x86_64" else [[
 
 def library_path(level: int) -> Path:
     return FOLDER / f"kernel-{level}.so"
+
+
+def cpu_level(cpuinfo: Path = Path("/proc/cpuinfo")) -> int:
+    """The highest that this processor runs. Linux is asked, since zig's own check finds no feature on some of AMD's."""
+    with contextlib.suppress(OSError), cpuinfo.open() as lines:
+        features = next((line for line in lines if line.startswith("flags")), "").replace("_", "").split()
+        options = {f"-m{feature}" for feature in features} | ({"-mbmi"} if "bmi1" in features else set())
+        return max(level for level, needed in enumerate(_FLAGS_BY_LEVEL) if options.issuperset(needed))
+    return 0
 
 
 def system_compiler() -> list[str] | None:

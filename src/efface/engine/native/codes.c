@@ -42,15 +42,6 @@ enum { MOST_WORDS = MAX_DIM / 8, MOST_VALUE = 31 }; /* of a code; and of a probe
 
 uint32_t api_checksum(void) { return API_CHECKSUM; }
 
-int cpu_level(void) {
-#ifdef __x86_64__
-#define HAS(feature) __builtin_cpu_supports(feature)
-    if (HAS("avx2") && HAS("fma") && HAS("bmi2"))
-        return 1 + (HAS("avx512bw") && HAS("avx512dq") && HAS("avx512vl") && HAS("avx512vnni"));
-#endif
-    return 0;
-}
-
 /* The best even step for a standard normal variable, and the range of the factors that it leaves. */
 INLINE float level_step(uint32_t bits) { return bits == 4 ? 0.3352f : 0.9957f; }
 INLINE float factor_step(uint32_t width, uint32_t bits) { return (bits == 4 ? 0.01f : 0.02f) / sqrtf(width); }
