@@ -396,6 +396,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A stub named its person for 90 s after `complete`](stub_names_person_after_complete.md)
 - [An artifact outlived a namesake whom a former parent had gained](unstored_namesake_outlives_rebuild.md)
 - [An old version of a binder paired an erased person with her record](versioned_bundle_keeps_erased_pair.md)
+- [A person was attested though her outside store had not been given the key of one of her records](named_record_left_out_of_subjects_task.md)
 
 ## Damage was believed, or could not be mended
 
@@ -812,6 +813,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [`ValkeyCache.put` failed for a user without `INFO`](valkey_put_needs_info.md)
 - [Three settings of Valkey stopped erasures](valkey_settings_stop_erasures.md)
 - [A bucket whose clock was 20 minutes off shut the cluster out](wrong_clock_shuts_out_bucket.md)
+- [An installation without a compiler ran the portable kernel](zig_loads_the_portable_kernel.md)
 
 ## A search took a shortcut
 

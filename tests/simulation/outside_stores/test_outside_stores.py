@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from unittest import mock
 
 import msgspec
 import pytest
@@ -13,6 +14,7 @@ from efface.base.items import record_detail
 from efface.base.tasks import attempt, insist
 from efface.client import NotRedacted
 from efface.cluster.control import commands as c
+from efface.erasure.preparation import Preparation
 from efface.outside import StoreError
 from efface.proof.documents import Certificate
 from tests.simulation import inspection
@@ -611,3 +613,32 @@ async def test_a_note_that_may_be_shared_stops_a_purger_only_while_another_tenan
         await sweep(app)
     await sweep(other)
     await sweep(app)
+
+
+@simulated(shards=2)
+async def test_a_persons_erasure_has_the_key_of_a_record_that_a_later_erasure_names(shop):
+    """The record's shard signs for both at once, and the other one only for the first."""
+    await shop.spread(2)
+    app = await adopted(shop)
+    assert await app.publish("row", source("r", "ann"))
+    [key] = app.rows["row"]["keys"]
+    world, prepare = shop.world, Preparation.prepare
+    known = world.etcd.state.tenants[tenant := world.digests.tenant(shop.name)]
+    slow = {home := known.shard_of(world.digests.of(tenant, "record", "r"))}
+
+    async def unless_slow(self, purge_task):
+        if purge_task.shard in slow:
+            raise Unavailable("this shard is slow")
+        await prepare(self, purge_task)
+
+    with mock.patch.object(Preparation, "prepare", unless_slow):
+        erasure = await shop.erase("ann")
+        await asyncio.sleep(LONG_S)
+        slow.update(known.shards)
+        await shop.erase(record="r")
+        await asyncio.sleep(LONG_S)
+        slow.remove(home)
+        tasks = await tasks_of(app)
+        await purged(shop, app, erasure)
+    assert not app.rows
+    assert key in [each for task in tasks for each in task.keys]
