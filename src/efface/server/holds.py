@@ -28,6 +28,7 @@ from efface.shard.guarding import FindOwners, Found, GuardRecords
 from efface.shard.routing import across_moves, ask_primary
 
 LOOK_S = 10.0
+TENANTS_A_STEP = 1024
 
 
 class Holds(Erasing):
@@ -124,7 +125,7 @@ class Holds(Erasing):
     async def list_holds(self, request: h.HoldsQuery) -> h.Holds:
         self.state.require_version(7, "a legal hold")
         active, after, page = self.state.holds.active, _place_in(request.cursor), list[tuple[int, bytes, bytes]]()
-        async for keys in paced([self.tenant_key(request.tenant)] if request.tenant else list(active), 1024):
+        async for keys in paced([self.tenant_key(request.tenant)] if request.tenant else list(active), TENANTS_A_STEP):
             places = ((its.placed_ms, hold, key) for key in keys for hold, its in active.get(key, {}).items())
             page = heapq.nsmallest(request.limit + 1, [*page, *(place for place in places if place[:2] > after)])
         shown, breached = list[h.Hold](), self.tombstones.guards.breached()
@@ -166,8 +167,14 @@ class Holds(Erasing):
             due: dict[bytes, Callable[[], Awaitable[object]]] = {
                 key: partial(settle, key, at) for key, at in holds.deferred_at.items() if settled.get(key) != at
             }
-            for key, its in holds.active.items():
-                due |= {hold: partial(self._bring_into_force, key, hold) for hold in its if not its[hold].is_in_force}
+            async for keys in paced(list(holds.active), TENANTS_A_STEP):
+                waiting = (
+                    (key, hold)
+                    for key in keys
+                    for hold, its in holds.active.get(key, {}).items()
+                    if not its.is_in_force
+                )
+                due |= {hold: partial(self._bring_into_force, key, hold) for key, hold in waiting}
             earlier, noticed = noticed, set(due)
             async for [each] in paced(filter(earlier.__contains__, due), 1):
                 await attempt(due[each]())
