@@ -43,5 +43,15 @@ dimensions, and the next model 96.
 | `GET` of the tenant | 0.55 to 0.65 s while the second index fills, of which 0.5 s is a deliberate wait |
 | The old model's recall@10 | 0.988 before, and 0.980 to 0.994 while the first 194,000 new vectors were written. The run was stopped there. |
 
+Among many tenants of four records (`benchmarks/many_tenants.py`, under [these conditions](requests.md#costs)), for 20 of them in turn:
+
+| Call, in ms | 500 tenants: median; CPU | 50,000: median; CPU |
+| --- | --- | --- |
+| Start | 42; 27 | 15; 46 |
+| Progress | 10; 3 | 1; 7 |
+| Finish | 38; 21 | 12; 54 |
+
+Among 50,000, one start took 352 ms and one finish 502. Their cause was not looked for.
+
 The Python client finds a tenant's nodes with that same `GET`, so at first an occasional search waited 2 s for a silent primary. It now sends `progress=false`.
 A shorter wait would have made the counts of a busy cluster wrong.

@@ -62,6 +62,23 @@ The first version passed over those indexes once for each form of each id. A dry
 was never answered: it outlasted a fixed 2 s, after which the other replicas were asked too, on the same cores. Now one pass seeks all forms, and the
 time that a replica is given grows with the tenants and the ids.
 
+`python benchmarks/many_tenants.py` also gives the CPU time of all nodes, less their idle rate. Its steps ran once at each size, on four cores of a machine with a load of
+150 to 300, with the data in memory (`TMPDIR=/dev/shm`), since on the shared disk it made under 25 tenants a second. So no sync is in these times.
+Idle, the nodes took 0.45 cores with 500 tenants and 1.2 with 50,000, so CPU times under about 20 ms are noise. The smaller cluster shared its cores with the loading of the larger.
+
+| Call, in ms | 500 tenants: median; CPU | 50,000: median; CPU |
+| --- | --- | --- |
+| An access request with `"*"` | 169; 71 | 912; 1,487 |
+| An erasure with `"*"` | 160; 56 | 842; 1,514 |
+| Its status | 12; 0 | 2; 14 |
+| All of its data | 31; 30 | 7; 5 |
+| Setting aliases | 38; 19 | 5; 0 |
+| `POST /v1/lookup/request` | 13; 2 | 1; 0 |
+| `POST /v1/lookup/request/data` | 24; 14 | 9; 5 |
+| `GET /v1/delays` | 2; 0 | 1; 7 |
+
+Only the match grows, by 29 µs of CPU a tenant.
+
 ## Checks
 
 A quarter of the random schedules have customers who change their addresses, send requests and return, under faults and through

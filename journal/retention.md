@@ -57,4 +57,7 @@ records are due. One client searched the tenant meanwhile, with a p99 of 7 to 8 
 Judging costs about 16 µs a record, and a deletion with its cascade 0.75 ms over all replicas. A marker is stored three or four times: when it is
 deleted, swept, told and reported. `artifacts_after_days` was timed only with nothing due.
 
+With 50,000 tenants of four records, one of them due (`benchmarks/many_tenants.py`, under [these conditions](requests.md#costs)), all `PUT`s took 49 s and 105 s of CPU.
+The night took 570 s and 653 s of CPU, until a sample had its counts. That is 13 ms of CPU a tenant, against 14 with 500 tenants, so it is linear. Its summaries follow, and were not timed.
+
 In the random schedules, two planted mistakes were each caught by both seeds tried: no sweep, and no wait before a post.
