@@ -39,6 +39,8 @@ FIGURES = {
     "write_ms": "write_cpu_ms",
     "burst_s": "burst_cpu_s",
     "idle": "idle_cores",
+    "generator_cores": "generator_cores",
+    "lag99": "generator_lag_p99_ms",
     "calm99": "calm_p99_ms",
     "p50": "burst_p50_ms",
     "worst99": "worst_window_p99_ms",

@@ -34,7 +34,7 @@ PROFILES = {
         searching.search,
         recall.measure,
         judged=("vector",),
-        searches_per_process_s=10_000,
+        searches_per_process_s=6000,
         chunk_writes_per_s=2000,
     ),
     HelpDesk.profile: Profile(
