@@ -217,6 +217,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [The baseline](baseline.md)
 - [What the fixes since 0.2.0 cost](cost-of-fixes.md)
 - [What the speed work since 0.3.0 gains at full size](gains-since-030.md)
+- [Release 0.4.0 against 0.3.0, the first version and Qdrant](timing-040.md)
 - [Measuring the peers](peers.md)
 - [The simulation](simulation.md)
 - [Splitting the tests](test-tiers.md)

@@ -336,7 +336,7 @@ Release e2178d0: one run each of `python benchmarks/timeline.py --calm-s 10` wit
 
 Searches a CPU-second. Each peer's figure is its best of all runs, with one node and no writes or erasures; Qdrant has no
 network either. The ratios are those of e2178d0, which then gave 5,781 at 64 dimensions. Qdrant had no
-quantisation here; [later ratios](../docs/performance.md#the-reference-workload-at-384-dimensions) are lower. [The journal](peers.md) has the tuning and the other runs.
+quantisation here; [later ratios](timing-040.md#beside-qdrant) are lower. [The journal](peers.md) has the tuning and the other runs.
 
 | | Vector, 64 | Vector, 384 | Keyword | Hybrid |
 | --- | --- | --- | --- | --- |
