@@ -79,6 +79,20 @@ A tenant with no hold pays one look in a dictionary for each plan, proposal and 
 | With 10,000 | 1,003 | |
 | A page of the list | 97 to 226 | 29 to 100 |
 
+`benchmarks/many_tenants.py` ran under [these conditions](requests.md#costs). Among 50,000 tenants it was stopped when about 42,000 had a hold, at a steady 105 a second.
+The nodes used 2.4 cores between the calls, probably for the night's summaries, so only the page's CPU time stands out of the noise: 121 ms.
+
+| Median, in ms | 500 holds | 42,000 |
+| --- | --- | --- |
+| A hold | 114 | 100 |
+| A release | 45 | 33 |
+| A tenant's list | 1 | 1 |
+| A page of the list | 19 | 218 |
+| The whole list, once at the larger size | 32 | 5,063 |
+
+Each page looks at every hold, in steps, so the whole list is quadratic. That is left. The voters' look for unfinished holds took 18 ms in one piece
+at 50,000, every ten seconds and in a process that serves searches. It now goes 1,024 tenants at a time.
+
 A new primary does the work of a repeat before it takes writes, so a hold on 100,000 records delays its shard's failover by about that much.
 
 ## Checks
