@@ -1,4 +1,6 @@
-# Checking the promises before release 0.2.0
+# Checking the promises before a release
+
+The first part is about 0.2.0, and [the last](#before-040) about 0.4.0.
 
 ## The problem
 
@@ -108,3 +110,79 @@ Four other alarms were the check's own mistakes:
 - Nearly full disks keep 4 to 40 MB above the reserve, which may hold such small replicas whole.
 - The outside store is a table of keys in the load, not one of the three adapters.
 - It does not judge recall, BM25 scores, latency, roles, previews, named models, the console or upgrades.
+
+## Before 0.4.0
+
+A model that wrote none of the code listed the promises of the brief and the manual again, and added load and rules for legal holds, requests,
+cascades and changes of model with `keep_serving`. Each cluster has TLS and a mirror. Each node's disk is an ext4 loop device, in memory, which loses what is not synced at a power cut.
+
+For 130 to 170 s, one or two faults at a time are drawn without replacement: the bundle or the mirror is away, a log or store process (each is a recorder) is killed or paused,
+or nodes are killed, paused, powered off, cut off, or given an empty or old disk. The five nodes have no encryption. The three are then restored from their folders.
+
+Each number counts what was judged. **None broke its promise in these runs,** one of each size on four crowded cores: three and five nodes shortly before 77bb1ff1, and seven at it, with the seed that had failed.
+
+| Promise | 3 nodes | 5 nodes | 7 nodes |
+| --- | --- | --- | --- |
+| 1. No read that starts after `blocked` shows the record or anything made from it. | 9,130 | 7,568 | 4,523 |
+| 1. A node that is cut off from the majority answers nothing. | none | none | 294 |
+| 2. Late writes, posts and job results of erased data are refused. | 452 | 343 | 189 |
+| 2. Erased text is in no file. This needs `encrypt=false`. | none | 1,249 | none |
+| 2. Certificates name nobody, never change, lie in one log, and give true outcomes. | 429 | 397 | 289 |
+| 2. An outside store has confirmed its erased keys before `complete`. | 246 | 158 | 93 |
+| 2. A restore from folders keeps every erasure, write and hold. | 4,738 | none | none |
+| 3. Acknowledged writes last, and are found within 60 s. | 8,752 | 3,867 | 2,057 |
+| 3. Summaries come back, and follow edits and deletions. | 1,346 | 932 | 673 |
+| 4. A status only moves forward, on any node. | 3,826 | 4,438 | 3,849 |
+| 4. Every erasure completes, here within 120 s of the last fault, with a true count. | 345 | 313 | 217 |
+| Revisions, patches, deletions and redactions leave what the source's order would. | 9,097 | 5,252 | 3,329 |
+| A late or repeated write never replaces a newer one. | 2,633 | 1,900 | 1,056 |
+| A whole scan gives each living record once. | 194 | 136 | 133 |
+| The gate allows the keys of living records, and no others. | 5,285 | 5,394 | 3,448 |
+| A revoked token works nowhere. | 294 | 695 | 891 |
+| A held record keeps its text until its last hold is released. | 1,209 | 724 | 399 |
+| Its erasure gets 202, and its deletion, redaction or replacement `held`. Retention leaves it. | 159 | 86 | 49 |
+| A request matches exactly the address' present owner, in every tenant. | 70 | 40 | 25 |
+| An access request gives all her data, nobody else's, and none after her erasure. | 70 | 40 | 25 |
+| What a request, a release or a cascade takes is gone, and so are a deferred person's unheld records. | 2,916 | 1,353 | 759 |
+| After a deletion, what has a recipe comes back without the record. | 108 | 36 | 19 |
+| With `keep_serving` both models answer, and each score is the named model's. | 952 | 733 | 543 |
+| A search that is not `partial` finds all that has that model's vector. | 7,125 | 2,444 | 3,271 |
+| A dropped model's callers are refused. | 182 | 178 | 121 |
+| With one place of two away, searches, writes and erasures go on. Judged only from a healthy start. | none | none | none |
+| No valid call gets a 500 or a false refusal, no node logs a bug, and the cluster heals by itself. | 78,258 | 82,509 | 73,559 |
+
+| What the runs met | 3 nodes | 5 nodes | 7 nodes |
+| --- | --- | --- | --- |
+| Faults | 14 | 18 | 22 |
+| Of those, the bundle or the mirror was away | 4 | 4 | 4 |
+| A recorder was killed or paused | 3 | none | 3 |
+| Holds placed | 93 | 65 | 35 |
+| Holds that an erasure raced | 18 | 16 | 8 |
+| Cascades | 47 | 27 | 18 |
+| Changes of model that were finished or cancelled | 22 | 13 | 8 |
+
+To test the checker, 46 false replies were planted in the three nodes' record, one at a time, 12 of them for the new rules. It caught all 46.
+
+### What it found
+
+| Finding | Where |
+| --- | --- |
+| [A person was attested before her store had the key of one of her records](bugs/named_record_left_out_of_subjects_task.md). | The first run on seven nodes |
+| [An installation with no compiler ran the portable kernel](bugs/zig_loads_the_portable_kernel.md), and one quick test failed there. | `./dev test` on a fresh clone |
+| Spreads had not ended 60 s after the cluster was healthy. The machine's load was 400 and its disk saturated, so that writes timed out with no fault. No other cause was found, and no later run showed it. The disks were then moved to memory. | The first whole run on three nodes |
+
+Three other alarms were the check's own mistakes. Twice it took a record's id, in a list of parents or a job's input, for its text. Once an export
+ended in the very tenth of a millisecond in which the erasure began.
+
+### Old releases and a fresh clone
+
+`tests/upgrade` already opened, erased from and restored a sample of each of the six releases. That of b758bfc was committed one change later, as `0.1.0`.
+It gave only one certificate of each to `efface verify`, and now gives all, and a changed copy of each.
+
+With no compiler or headers in reach, `./dev demo` passed, and so did `efface demo` after an installation from a git URL. With the fix, `./dev test` passed in 7 min 20 s on two crowded cores, with 11.5 minutes of CPU.
+
+### What it does not show
+
+- The places are folders, so the recorder that a bucket's cluster shares was not tried. The disks' syncs take no time.
+- No shard was given up. No clock is wrong, and no file is damaged.
+- A cascade is judged only at rest, so its 60 s are not. Nor are recall, latency, roles and upgrades.

@@ -133,6 +133,16 @@ def test_the_log_replays_to_its_checkpoint_and_on(tmp_path, answers):
     assert state.position == stored.tip().position
 
 
+def test_its_certificates_verify_offline_and_only_as_they_were_issued(tmp_path, answers):
+    def verified(certificate) -> bool:
+        (tmp_path / "certificate").write_text(json.dumps(certificate))
+        return efface("verify", tmp_path / "certificate", "--key", tmp_path / "cluster.pub").exit_code == 0
+
+    certificates = answers["accounts"]["certificates"].values()
+    assert len(certificates) >= 4 and all(map(verified, certificates))
+    assert not any(verified(each | {"custodians": each["custodians"][1:]}) for each in certificates)
+
+
 def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
     is_early = release in EARLY_RELEASES
     for path in (tmp_path / "n2/data/control").glob("ledger.db*"):
