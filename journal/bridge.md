@@ -8,6 +8,7 @@ matched nothing. A bridge must survive kills, keep no list of erased people, and
 | When is a request filed? | Queue it on disk and reply at once, or file it before the reply. | Before the reply. A queue would hold identities that no erasure reaches. The price is a 503 while the cluster is away. |
 | Nobody matches | Log the request, or look first with a dry run. | Look first. A logged request never matches again, and Fides retries under the same id, so new aliases would never help. |
 | How does `unmatched` end? | Success with a count of 0, never, or on an officer's word. | The officer's word. Fides tells her that she is erased whatever the count. But many people are rightly absent, so "never" is no answer. The price is one command for each of them. |
+| A UUID holds her number by chance, as about one in some thousands does for four digits | Always spell its digits as letters, or only once the cluster has refused it. | Only then, so that other requests are found by the tool's own id. A repeat looks under both. An id that is no random UUID stays refused, since it may really name her. |
 | Access for Fides | A callback, or the call's own reply. | The reply. Under a policy that only erases, Fides sends a callback connector's read as a plain call, and awaits no callback. A callback also has no way to say "failed". |
 | `shared` items | Send them, wait for a review, or withhold and count them. | Withhold. Fides reads before each erasure, so a review would hold up erasures. Data is read live, so a review would not cover later items either. |
 | `held` in OpenDSR | `pending` or `in_progress`. | `in_progress`. A pending request may be cancelled, and a deferred erasure cannot. |

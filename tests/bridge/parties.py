@@ -30,11 +30,11 @@ def until(holds):
     return found
 
 
-def person(client):
+def person(client, subject="user-one"):
     """A customer with one ticket, whom a tool knows only by her alias."""
     tenant, address = uuid.uuid4().hex, f"{uuid.uuid4().hex}@example.org"
-    client.put_records(tenant, [Record("T-1", ["user-one"], [Chunk("my parcel is late")])])
-    client.put_aliases(tenant, "user-one", [address], revision=1)
+    client.put_records(tenant, [Record("T-1", [subject], [Chunk("my parcel is late")])])
+    client.put_aliases(tenant, subject, [address], revision=1)
     return tenant, address
 
 

@@ -108,3 +108,21 @@ def test_an_unsafe_start_is_refused(bridge):
     assert "must use https" in refusal("fides")
     (bridge.folder / "secret").write_text("short")
     assert "at least 32" in refusal("fides")
+
+
+def test_a_uuid_that_holds_her_number_by_chance_is_filed_and_found_again(bridge, client, receiver):
+    tenant, address = person(client, "4711")
+    request = f"pri_{uuid.uuid4().hex[:7]}a-abcd-4711-abcd-{uuid.uuid4().hex[:12]}"
+    bridge.start("fides")
+    assert bridge.fides("erasure", "customer-4711", address).body["error"]["code"] == "bad_reference"
+    assert [row["text"] for row in bridge.fides("access", request, address).body["rows"]] == ["my parcel is late"]
+    assert bridge.fides("erasure", request, address).status == 202
+    assert client.get_record(tenant, "T-1") is None
+    until(lambda: not bridge.unfinished())
+    bridge.kill()
+    (bridge.state / "cases.db").unlink()  # as if it had died before it saved the case
+    bridge.start("fides")
+    assert bridge.fides("erasure", request, address).status == 202
+    until(lambda: not bridge.unfinished())
+    assert [call.body for call in receiver.calls] == [{"rows_masked": 1}] * 2
+    assert client.get_request(f"{request}-erasure".translate(str.maketrans("0123456789", "ghijklmnop"))).records == 1

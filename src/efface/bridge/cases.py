@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -17,6 +18,9 @@ from efface.base.config.settings import ConfigError
 Status = Literal["pending", "in_progress", "completed", "cancelled"]  # OpenDSR's
 Problem = Literal["unmatched", "ambiguous", "wrong_type", "held", "near", "unknown_tenants", "undelivered"]
 
+UUID = r"[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}"  # a random one
+
+_DIGITS_AS_LETTERS = str.maketrans("0123456789", "ghijklmnop")
 _SCHEMA = """
 PRAGMA synchronous = EXTRA;
 PRAGMA secure_delete = ON;
@@ -33,7 +37,7 @@ class Callback(msgspec.Struct):
 
 
 class Case(msgspec.Struct):
-    """`id` is the request's in the cluster. `is_filed`: the bridge filed it there, and not an officer.
+    """`is_filed`: the bridge filed it in the cluster, and not an officer. `filed_as` is its id there, once known.
 
     `tries` counts the steps since the status last changed.
     """
@@ -48,6 +52,15 @@ class Case(msgspec.Struct):
     is_filed: bool = False
     records: int = 0
     tries: int = 0
+    filed_as: str | None = None
+
+    @property
+    def request_ids(self) -> list[str]:
+        """Those that it may have in the cluster, which refuses a UUID that holds her number by chance."""
+        if self.filed_as:
+            return [self.filed_as]
+        is_random = re.fullmatch(f"(?:pri_)?{UUID}", self.tool_id)
+        return [self.id, self.id.translate(_DIGITS_AS_LETTERS)] if is_random else [self.id]
 
     @property
     def is_final(self) -> bool:

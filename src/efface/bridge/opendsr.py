@@ -18,13 +18,12 @@ from efface.api import limits
 from efface.api.requests import RequestType
 from efface.base.config.settings import ConfigError
 from efface.base.errors import Refused
-from efface.bridge.cases import Callback, Case
+from efface.bridge.cases import UUID, Callback, Case
 from efface.bridge.relay import Relay
 from efface.bridge.serving import body_of, checked_url, send_data
 
 API_VERSION = "2.0"
 EXPECTED_S = 24 * 3600
-_UUID = r"[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}"
 _QUERY = re.compile(r"[A-Za-z0-9._~%&=+:/,;@-]{0,2048}")
 _Type = Literal["erasure", "access", "portability"]
 
@@ -38,7 +37,7 @@ class _Identity(msgspec.Struct):
 class _Request(msgspec.Struct):
     """`regulation` changes nothing here, and the specification's own example leaves it out."""
 
-    subject_request_id: Annotated[str, msgspec.Meta(pattern=rf"\A{_UUID}\Z")]
+    subject_request_id: Annotated[str, msgspec.Meta(pattern=rf"\A{UUID}\Z")]
     subject_request_type: _Type
     submitted_time: Annotated[datetime, msgspec.Meta(tz=True)]
     subject_identities: Annotated[list[_Identity], msgspec.Meta(min_length=1, max_length=limits.REQUEST_SUBJECTS)]
@@ -140,7 +139,7 @@ class OpenDsr:
 
     def _find(self, request: web.Request) -> Case:
         given = request.match_info["id"]
-        return self._relay.find(given if re.fullmatch(_UUID, given) else "")
+        return self._relay.find(given if re.fullmatch(UUID, given) else "")
 
     def _about(self, case: Case) -> dict[str, object]:
         return {

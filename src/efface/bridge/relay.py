@@ -91,7 +91,7 @@ class Relay:
         status = await self._status(case)
         try:
             if status or (await self.client.match_request(subjects, tenants=self.tenants or "*")).matches:
-                status = await self.client.create_request(case.id, case.type, subjects, tenants=self.tenants or "*")
+                status = await self._create(case, subjects, *case.request_ids)
                 case.is_filed = True
             else:
                 self._set(case, "pending", "unmatched")
@@ -104,13 +104,27 @@ class Relay:
         if not case.is_final:
             self._judge(case, status)
 
-    async def _status(self, case: Case) -> RequestStatus | None:
+    async def _create(self, case: Case, subjects: list[str], request_id: str, *others: str) -> RequestStatus:
         try:
-            return await self.client.get_request(case.id)
+            status = await self.client.create_request(request_id, case.type, subjects, tenants=self.tenants or "*")
         except Refused as refusal:
-            if refusal.code != "unknown_request":
+            if refusal.code != "bad_reference" or not others:
                 raise
-            return None
+            return await self._create(case, subjects, *others)
+        case.filed_as = request_id
+        return status
+
+    async def _status(self, case: Case) -> RequestStatus | None:
+        for request_id in case.request_ids:
+            try:
+                status = await self.client.get_request(request_id)
+            except Refused as refusal:
+                if refusal.code != "unknown_request":
+                    raise
+            else:
+                case.filed_as = request_id
+                return status
+        return None
 
     def _judge(self, case: Case, found: RequestStatus | None) -> None:
         """The only way to `completed`."""

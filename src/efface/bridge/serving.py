@@ -72,7 +72,7 @@ async def send_data(request: web.Request, relay: Relay, case: Case) -> web.Strea
     response = web.StreamResponse(headers={"Content-Type": "application/json", "Cache-Control": "no-store"})
     cursor, withheld, comma = None, 0, b""
     try:
-        page = await relay.client.request_data_page(case.id)
+        page = await relay.client.request_data_page(case.filed_as or case.id)
     except Refused as refusal:
         if refusal.code != "unknown_request" or not relay.cases.is_confirmed(case, "unmatched"):
             raise
@@ -91,7 +91,7 @@ async def send_data(request: web.Request, relay: Relay, case: Case) -> web.Strea
                 comma = b","
             if cursor is None:
                 break
-            page = await relay.client.request_data_page(case.id, cursor)
+            page = await relay.client.request_data_page(case.filed_as or case.id, cursor)
         await response.write_eof(b"]}")
     except (Refused, Unavailable, ConnectionError) as error:
         log.warning("%s: its data broke off: %s", case.id, error)
