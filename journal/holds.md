@@ -56,6 +56,8 @@ These were weighed against the code. Only those in bold were built.
 - **Guards in the order of their records cost a page each.** For 600,000, SQLite wrote 5,396 MiB on each node, in 14.4 s of CPU. Sorted 65,536 at a time, it writes 331 MiB in 2.2 s.
 - **That hold made its shard's failover take 45 s,** for all tenants. The wait protected nothing, since erasures need no primary. Only a start after a loss now waits for the whole scan.
 - **A record that a restore had lost counted as a marker.** The held person's own deferred erasure took its id, so her source could not send it again, and a purger would delete her rows.
+- **A lost redaction has no marker at all,** so a deletion passed. The log's subjects now decide, and only that same redaction may be sent again.
+- **A hold's id could name the owner of an alias** that was its target. Shards now give the owners' ids too, as for a request.
 - **A purger was told to delete a held person's row** if its record's id had been erased. The order of that erasure and the hold now decides.
 
 ## Costs

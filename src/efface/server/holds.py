@@ -15,6 +15,7 @@ from efface.base.aliases import alias_digest
 from efface.base.digests import united, unpack
 from efface.base.errors import Refused, Unavailable
 from efface.base.read_index import ReadIndex
+from efface.base.references import ReferenceText
 from efface.base.tasks import attempt, attempt_all_for_client, every, paced
 from efface.cluster.control import commands as c
 from efface.cluster.control.holds import Hold
@@ -50,7 +51,7 @@ class Holds(Erasing):
             await self.refuse_if_erased(grant)
             if len(self.state.holds.active.get(key, ())) >= limits.HOLDS:
                 raise Refused(413, "too_many_holds", f"this tenant has {limits.HOLDS:,} holds; release some first")
-            owners = await self._owners(at, key, request.targets, digests)
+            owners = await self._owners(at, key, hold_id, request.targets, digests)
             targets = b"".join(sorted({*digests} - self._erased_among(key, digests)))
             named = key, self.state.tenants[key].sealed_name, hold, hold_id, fingerprint
             whole = self.names.digest(key, "everything")
@@ -76,16 +77,19 @@ class Holds(Erasing):
         return set(digests) if self.state.tenants[key].gone else self.tombstones.among(digests, self.state.position)
 
     async def _owners(
-        self, at: ReadIndex, key: bytes, targets: list[s.Target], digests: list[bytes]
+        self, at: ReadIndex, key: bytes, hold_id: str, targets: list[s.Target], digests: list[bytes]
     ) -> dict[bytes, bytes]:
         aliases, found = list[tuple[bytes, bytes]](), dict[bytes, bytes]()
         async for some in paced(zip(targets, digests, strict=True), TARGETS_A_STEP):
             aliases += ((digest, alias_digest(self.digests, key, each.name)) for each, digest in some if each.subject)
         if aliases and (known := self.living(key)):
+            names = set[str]()
             for answer in await self._ask_all(at, known, FindOwners, key, [alias for _, alias in aliases]):
                 for (digest, _), owners in zip(aliases, answer, strict=True):
                     if owners:
-                        found[digest] = united(found.get(digest, b""), owners)
+                        found[digest] = united(found.get(digest, b""), b"".join(owners))
+                        names.update(owners.values())
+            await _check_owners(ReferenceText(hold_id, len(targets)), names)
         return found
 
     async def _unreleased(self, key: bytes, hold: bytes) -> Hold:
@@ -180,6 +184,13 @@ class Holds(Erasing):
                 await attempt(due[each]())
 
         await every(LOOK_S, look)
+
+
+async def _check_owners(hold_id: ReferenceText, names: set[str]) -> None:
+    async for some in paced(filter(None, names), TARGETS_A_STEP):
+        if any(map(hold_id.holds, some)):
+            problem = "the hold's id holds the id of a subject whose alias is a target, and is kept for ever"
+            raise Refused(400, "bad_reference", f"{problem}; give a case number that does not")
 
 
 def _checked(hold_id: str) -> str:

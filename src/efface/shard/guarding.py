@@ -48,8 +48,8 @@ class GuardRecords(calls.ToPrimary[Found]):
     hold: bytes
 
 
-class FindOwners(calls.ReadRanges[list[bytes]]):
-    """For each of the aliases, the concatenated subjects who have it."""
+class FindOwners(calls.ReadRanges[list[dict[bytes, str]]]):
+    """For each of the aliases, the ids of the subjects who have it, by their digests. A lost id is empty."""
 
     since: ClassVar[int] = 7
     aliases: list[bytes]
@@ -159,10 +159,10 @@ async def guard_all(primary: Primary) -> None:
             await guard_records(primary, tenant, hold)
 
 
-async def find_owners(view: View, call: FindOwners) -> list[bytes]:
-    found = list[bytes]()
+async def find_owners(view: View, call: FindOwners) -> list[dict[bytes, str]]:
+    found = list[dict[bytes, str]]()
     async for aliases in paced(call.aliases, DIGESTS_A_STEP // 8):
-        found += (b"".join(owner for owner, _ in alias_owners(view, alias)) for alias in aliases)
+        found += (dict(alias_owners(view, alias)) for alias in aliases)
     return found
 
 

@@ -258,6 +258,17 @@ async def test_bad_and_late_calls_change_nothing(shop):
     assert await statuses(shop, s.Record("hers", deleted=True)) == ["stored"]
 
 
+@simulated(shards=3)
+async def test_an_id_that_names_the_owner_of_an_alias_is_refused(shop):
+    await shop.ask("put_tenant", s.TenantSettings(3))
+    await shop.store(of("hers", "user-4711"))
+    await alias(shop, "user-4711", ADA)
+    assert await refusal(hold(shop, "cy", ADA, id="about user-4711")) == (400, "bad_reference")
+    assert await holds(shop) == []
+    assert (await hold(shop, "cy", ADA)).unmatched == [0]
+    assert await erase(shop, "user-4711") == [["LIT-1"]]
+
+
 @simulated(nodes=1)
 async def test_of_two_holds_with_one_id_only_the_first_counts(shop):
     await ticket_of_two(shop)
@@ -487,9 +498,8 @@ async def test_a_record_that_a_restore_has_lost_is_held_until_its_source_sends_i
     await shop.restore(snapshot)
     await hold(shop, target)
     assert await erase(shop, "ann", "bob") == [["LIT-1"]] * 2
-    if write != "redaction":
-        destroying = s.Record("r", deleted=True, revision=9), of("r", "ann", revision=9, redact=True)
-        assert await statuses(shop, *destroying) == ["held"] * 2
+    destroying = s.Record("r", deleted=True, revision=9), of("r", "ann", revision=9, redact=True)
+    assert await statuses(shop, *destroying) == ["held"] * 2
     assert await statuses(shop, lost, of("marker", "cy")) == ["stored", "erased"]
     assert (len(await release(shop)), await shop.text("r")) == (2, None)
 

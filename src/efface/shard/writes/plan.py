@@ -5,7 +5,7 @@ from collections.abc import Container, Iterable, Mapping
 from msgspec.structs import replace
 
 from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, united, unpack
-from efface.base.items import Cascade, Head, Item, record_detail
+from efface.base.items import Cascade, Head, Item, Kind, record_detail
 from efface.base.row_keys import key_text, life_in, packed_birth
 from efface.bundle.recovery_records import RecoveryRecord
 from efface.cluster.control.links import Links
@@ -278,6 +278,11 @@ class Plan:
         head, status = sent.item.head, refusal and refusal[0]
         known, record = self._known[head.key], self._id_digest(head.key)
         lost = known if known and not copy.seqno and is_lost(self.slice.catalog, known) else None
+        last, is_resent = self.redacted.get(head.key), False
+        if last and not (last.leaves_marker or known or copy.record) and self._reviser.has_had_loss:
+            # A lost redaction leaves no marker, and only that redaction brings its text back.
+            lost = Head(head.key, Kind.RECORD, subjects=self._forgotten.get(head.key, b""))
+            is_resent = not head.deleted and body_of(sent.item).revision == last.revision
         subjects = lost.subjects if lost else b"".join(copy.subjects) * copy.is_living
         if sent.terms.register and status in ("erased", "has_erased_subject"):
             others = b"".join(subject for subject in unpack(head.subjects) if subject not in self._erased)
@@ -286,7 +291,7 @@ class Plan:
         elif status:
             is_at_stake = copy.is_living and status == "merged"
         elif lost:
-            is_at_stake = verdict == "redacted" or (head.deleted and not after.undone)
+            is_at_stake = (verdict == "redacted" and not is_resent) or (head.deleted and not after.undone)
         else:
             is_at_stake = copy.is_living and (verdict == "redacted" or loses_text(copy.record or Record(), after))
         return is_at_stake and bool(holding.keeping({record: subjects}))
