@@ -119,47 +119,47 @@ cascades and changes of model with `keep_serving`. Each cluster has TLS and a mi
 For 130 to 170 s, one or two faults at a time are drawn without replacement: the bundle or the mirror is away, a log or store process (each is a recorder) is killed or paused,
 or nodes are killed, paused, powered off, cut off, or given an empty or old disk. The five nodes have no encryption. The three are then restored from their folders.
 
-Each number counts what was judged. **None broke its promise in these runs,** one of each size on four crowded cores: three and five nodes shortly before 77bb1ff1, and seven at it, with the seed that had failed.
+Each number counts what was judged. **None broke its promise in these runs,** one of each size on four crowded cores: three nodes shortly before 77bb1ff1, and five and seven at it, the seven with the seed that had failed.
 
 | Promise | 3 nodes | 5 nodes | 7 nodes |
 | --- | --- | --- | --- |
-| 1. No read that starts after `blocked` shows the record or anything made from it. | 9,130 | 7,568 | 4,523 |
-| 1. A node that is cut off from the majority answers nothing. | none | none | 294 |
-| 2. Late writes, posts and job results of erased data are refused. | 452 | 343 | 189 |
-| 2. Erased text is in no file. This needs `encrypt=false`. | none | 1,249 | none |
-| 2. Certificates name nobody, never change, lie in one log, and give true outcomes. | 429 | 397 | 289 |
-| 2. An outside store has confirmed its erased keys before `complete`. | 246 | 158 | 93 |
+| 1. No read that starts after `blocked` shows the record or anything made from it. | 9,130 | 8,683 | 4,523 |
+| 1. A node that is cut off from the majority answers nothing. | none | 412 | 294 |
+| 2. Late writes, posts and job results of erased data are refused. | 452 | 439 | 189 |
+| 2. Erased text is in no file. This needs `encrypt=false`. | none | 1,307 | none |
+| 2. Certificates name nobody, never change, lie in one log, and give true outcomes. | 429 | 465 | 289 |
+| 2. An outside store has confirmed its erased keys before `complete`. | 246 | 267 | 93 |
 | 2. A restore from folders keeps every erasure, write and hold. | 4,738 | none | none |
-| 3. Acknowledged writes last, and are found within 60 s. | 8,752 | 3,867 | 2,057 |
-| 3. Summaries come back, and follow edits and deletions. | 1,346 | 932 | 673 |
-| 4. A status only moves forward, on any node. | 3,826 | 4,438 | 3,849 |
-| 4. Every erasure completes, here within 120 s of the last fault, with a true count. | 345 | 313 | 217 |
-| Revisions, patches, deletions and redactions leave what the source's order would. | 9,097 | 5,252 | 3,329 |
-| A late or repeated write never replaces a newer one. | 2,633 | 1,900 | 1,056 |
-| A whole scan gives each living record once. | 194 | 136 | 133 |
-| The gate allows the keys of living records, and no others. | 5,285 | 5,394 | 3,448 |
-| A revoked token works nowhere. | 294 | 695 | 891 |
-| A held record keeps its text until its last hold is released. | 1,209 | 724 | 399 |
-| Its erasure gets 202, and its deletion, redaction or replacement `held`. Retention leaves it. | 159 | 86 | 49 |
-| A request matches exactly the address' present owner, in every tenant. | 70 | 40 | 25 |
-| An access request gives all her data, nobody else's, and none after her erasure. | 70 | 40 | 25 |
-| What a request, a release or a cascade takes is gone, and so are a deferred person's unheld records. | 2,916 | 1,353 | 759 |
-| After a deletion, what has a recipe comes back without the record. | 108 | 36 | 19 |
-| With `keep_serving` both models answer, and each score is the named model's. | 952 | 733 | 543 |
-| A search that is not `partial` finds all that has that model's vector. | 7,125 | 2,444 | 3,271 |
-| A dropped model's callers are refused. | 182 | 178 | 121 |
+| 3. Acknowledged writes last, and are found within 60 s. | 8,752 | 3,990 | 2,057 |
+| 3. Summaries come back, and follow edits and deletions. | 1,346 | 759 | 673 |
+| 4. A status only moves forward, on any node. | 3,826 | 4,924 | 3,849 |
+| 4. Every erasure completes, here within 120 s of the last fault, with a true count. | 345 | 332 | 217 |
+| Revisions, patches, deletions and redactions leave what the source's order would. | 9,097 | 6,416 | 3,329 |
+| A late or repeated write never replaces a newer one. | 2,633 | 1,874 | 1,056 |
+| A whole scan gives each living record once. | 194 | 193 | 133 |
+| The gate allows the keys of living records, and no others. | 5,285 | 6,964 | 3,448 |
+| A revoked token works nowhere. | 294 | 524 | 891 |
+| A held record keeps its text until its last hold is released. | 1,209 | 798 | 399 |
+| Its erasure gets 202, and its deletion, redaction or replacement `held`. Retention leaves it. | 159 | 103 | 49 |
+| A request matches exactly the address' present owner, in every tenant. | 70 | 45 | 25 |
+| An access request gives all her data, nobody else's, and none after her erasure. | 70 | 45 | 25 |
+| What a request, a release or a cascade takes is gone, and so are a deferred person's unheld records. | 2,916 | 1,392 | 759 |
+| After a deletion, what has a recipe comes back without the record. | 108 | 39 | 19 |
+| With `keep_serving` both models answer, and each score is the named model's. | 952 | 780 | 543 |
+| A search that is not `partial` finds all that has that model's vector. | 7,125 | 5,866 | 3,271 |
+| A dropped model's callers are refused. | 182 | 164 | 121 |
 | With one place of two away, searches, writes and erasures go on. Judged only from a healthy start. | none | none | none |
-| No valid call gets a 500 or a false refusal, no node logs a bug, and the cluster heals by itself. | 78,258 | 82,509 | 73,559 |
+| No valid call gets a 500 or a false refusal, no node logs a bug, and the cluster heals by itself. | 78,258 | 68,378 | 73,559 |
 
 | What the runs met | 3 nodes | 5 nodes | 7 nodes |
 | --- | --- | --- | --- |
-| Faults | 14 | 18 | 22 |
+| Faults | 14 | 20 | 22 |
 | Of those, the bundle or the mirror was away | 4 | 4 | 4 |
-| A recorder was killed or paused | 3 | none | 3 |
+| A recorder was killed or paused | 3 | 3 | 3 |
 | Holds placed | 93 | 65 | 35 |
-| Holds that an erasure raced | 18 | 16 | 8 |
-| Cascades | 47 | 27 | 18 |
-| Changes of model that were finished or cancelled | 22 | 13 | 8 |
+| Holds that an erasure raced | 18 | 13 | 8 |
+| Cascades | 47 | 33 | 18 |
+| Changes of model that were finished or cancelled | 22 | 23 | 8 |
 
 To test the checker, 46 false replies were planted in the three nodes' record, one at a time, 12 of them for the new rules. It caught all 46.
 
