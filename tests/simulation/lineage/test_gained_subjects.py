@@ -128,8 +128,9 @@ async def test_or_a_give_up(shop, is_remote):
     shop.lose(*shop.shards[0].holders)
     await shop.give_up_first_shard()
     await reach("the shard to be back", lambda: shop.once("get_artifact", id="a"))
-    await shop.erase(ada)
+    erasure = await shop.erase(ada)
     assert await texts(shop) == LEFT
+    await shop.certificate(erasure)
     assert CARD not in await words_in_snapshots(shop.world, unshown=True)
 
 
