@@ -7,7 +7,9 @@ from collections.abc import Iterator
 
 from efface.base.errors import Refused
 from efface.base.tasks import attempt, insist
-from efface.bundle.recovery_log.gate import GATE
+from efface.bundle.recovery_log.gate import GATE, decode
+from efface.bundle.stores.objects import Stored
+from efface.bundle.tail import Bundle
 from tests.simulation.archive import SlowStore
 from tests.simulation.archive_faults import Impaired
 from tests.simulation.world import World
@@ -38,7 +40,12 @@ def unsettled(world: World) -> str | None:
     known, wanted = world.etcd.state.bundle.mirrors, world.config.settings.mirrors
     if not known.is_settled or sorted(known.written.values()) != sorted(wanted):
         return f"the mirrors are {known}"
-    return next((f"{place} has no gate" for place in wanted if GATE not in world.stores[place].objects), None)
+    for mark, place in known.written.items():
+        data = (store := world.stores[place]).objects.get(GATE)
+        gate = decode(Bundle.of(world.config, store), Stored(data, "")) if data else None
+        if not gate or gate.mirror != mark:  # an emptied mirror gets a new gate before the log has its mark
+            return f"{place} has the gate {gate}, and {mark} counts"
+    return None
 
 
 async def upset_mirrors(world: World, duration_s: float) -> None:
