@@ -1,10 +1,16 @@
-"""A majority of the nodes is up, and none of them has a shard's last writes."""
+"""A majority of the nodes is up, and none of them is known to have a shard's last writes."""
 
 import asyncio
+from unittest.mock import patch
 
 from tests.known_bugs.marks import known_bug
+from tests.set_up import need
+from tests.simulation.archive import SlowStore
+from tests.simulation.control_log.test_recovery import LOST, apart
+from tests.simulation.faults import Faults
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated, within
+from tests.simulation.scenarios import NEVER_S, delay, is_a
+from tests.simulation.scripted import reach, simulated, within, without_interim_snapshots
 
 
 @known_bug("only_whole_copy_is_gone")
@@ -24,3 +30,29 @@ async def test_a_shard_whose_only_whole_copy_is_gone_serves_again_with_no_operat
     shop.lose("n3")
     await shop.erase("nobody")  # the other two are a working majority
     assert await within(60, lambda: shop.once("get_record", id="late")), (await shop.ask("cluster")).problems
+
+
+@known_bug("fork_restarts_replicas_and_witness")
+@without_interim_snapshots()
+@patch("efface.base.config.voters.MOST_VOTERS", 3)
+@simulated(nodes=7, voters=3)
+async def test_a_shard_whose_replicas_have_left_a_fork_serves_again_with_no_operator(shop):
+    """Two replicas log an entry that the bundle misses. The third founds an era without it, and is then lost."""
+    world, machines, followers = shop.world, shop.world.machines, ("n4", "n5")
+    await shop.store(record("early", "text"))
+    delay(shop.clients, NEVER_S, lambda _, to, call: is_a(call, "EnterEra") and to.node not in followers)
+    away = SlowStore(world.config.settings.bundle_path, world.random)
+    away.trouble = 1.0
+    with Faults(shop.clients).cut(apart(LOST)):
+        for name in LOST:
+            machines[name].mounts[away.place] = away
+        await reach("two nodes to enter the new era", lambda: all(machines[name].era.number for name in followers))
+        for name in LOST:
+            machines[name].mounts.clear()
+        shop.lose("n3")
+        for name in followers:
+            machines[name].kill()
+            machines[name].start()
+    world.wires.taps.clear()
+    need(await within(300, lambda: shop.try_to_erase("nobody")), "the other six to go on")
+    assert await within(200, lambda: shop.once("get_record", id="early"), 5), (await shop.ask("cluster")).problems
