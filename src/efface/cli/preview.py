@@ -169,7 +169,7 @@ class Preview:
                 hint = "  (if this is a hash, give the id itself)" if _HASH.fullmatch(item.target.name) else ""
                 yield f"  {item.label}{hint}"
         if near := self.near:
-            yield f"Left out, but spelled almost like a target or having it as an alias, {counted(len(near), 'id')}:"
+            yield f"Left out, {counted(len(near), 'stored id')} spelled almost like a target or having it as an alias:"
             yield from _listed(list(map(_spelled_out, near)), len(near))
 
 
