@@ -29,6 +29,8 @@ crowded machine. So that its pauses would not start the purge early, the purge w
 
 By themselves, the shared statements took the storing of 3,600 commands in memory from 21 to 10 ms.
 
+At full size on an idle machine, that second then had a p99 of 49, 34 and at most 48 ms ([three runs](timing-040.md#both-workloads-after-the-two-fixes-cc8ba54f)).
+
 ## What was not built, and wrong guesses
 
 | Option | Why not |

@@ -82,6 +82,28 @@ In the first run of 069da525 the host took 15 of the 32 cores throughout the bur
 and in the slowest seconds they left the generator 22 to 50 ms late, where 5 is usual. Each of its five processes sent 9,000 a second, at [73 µs or more](workload.md#the-generators-cost), so we suspected that they were saturated.
 A process now sends at most 6,000. The rate, the limits and the way latency is taken are as before.
 
+The three runs of 069da525 also gave 12,873, 15,765 and 16,059 repeated searches a CPU-second, 3.7 to 4.5 s for the person in 500 summaries (target 5), and 0.29 to 0.44 s for 8,000 targets in one call (target 1).
+
+## Both workloads after the two fixes (cc8ba54f)
+
+The workloads alternated with each other on one more machine with the older processor, the help desk first. There was no time for 0.3.0 or Qdrant, so no ratio comes from these runs.
+
+| | Reference | Help desk |
+| --- | --- | --- |
+| Valid | yes; **no**; yes | yes; yes; **no** |
+| Searches a CPU-second | 5,248; 4,413; 5,098 | 481; 535; 399 |
+| Worst p99 of 10 s, ms | 26; 1,203; 27 | 33; 26; 46 |
+| `blocked` p99, ms | 79; 179; 89 | 76; 76; 101 |
+| The generator's lag, p99 ms | 4.8; 15.7; 4.9 | 6.6; 6.0; 9.6 |
+| The generator's cores | 3.7; 4.0; 3.9 | 1.7; 1.6; 2.0 |
+| Core-seconds stolen while erasures arrived | 0.4; 172; 14 | 0.4; 0.1; 94 |
+
+- The generator's lag is gone. Its 3.8 cores would have kept five processes three quarters busy, which fits the guess but does not prove it, since the machine was another.
+- The help desk's second 61 had a p99 of 49, 34 and at most 48 ms. Its first run had single seconds at 74 and 109 ms while erasures arrived, for no known cause.
+- Each invalid run is one in which the host took 7 to 13 cores for some seconds.
+- The help desk's median is 8% below that of 34d4744b. The ranges overlap and the machines differ, so whether the new features cost anything is not known.
+- Its searches came to 60, 270 and 680 µs, while the serving processes' calm cores stayed at 1.4 to 1.7, or 460 to 580 µs a search with their share of the writes. The difference between two short steps is no measure at this rate.
+
 ## What the manual gave before
 
 These are three runs of `efface bench --dim 384 --rate 45000`, on 2 million chunks over plain HTTP, with the recovery bundle in a local
