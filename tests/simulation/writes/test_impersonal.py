@@ -8,7 +8,7 @@ from tests.simulation.clients import vector_of
 from tests.simulation.folders import remains_on_disks
 from tests.simulation.plain import record, summary
 from tests.simulation.redactions import open_shop, result_of
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import reach, simulated
 from tests.simulation.words import make_word
 from tests.simulation.writes.test_following import deletion, get, note, patch, told
 
@@ -29,7 +29,12 @@ async def test_articles_outlast_a_copy_a_spread_a_restore_and_the_erasure_of_tho
     await shop.fail_over(shop.world.etcd.state.shards.index(shop.shards[0]))
     await shop.spread(2)
     await shop.restore(await shop.snapshot())
-    hers = await shop.ask("search", s.Search(text="help", k=1000, filter=s.Filter(subject="ada")))
+
+    async def whole_reply():
+        reply = await shop.ask("search", s.Search(text="help", k=1000, filter=s.Filter(subject="ada")))
+        return not reply.partial and reply
+
+    hers = await reach("both shards to serve", whole_reply)
     assert sorted(hit.record for hit in hers.hits) == names[::3]
     await shop.certificate(await shop.erase("ada"))
     await shop.certificate(await shop.erase(record=names[1]))
