@@ -221,7 +221,9 @@ class Clients:
         word = history.word("d", tenant, sources)
         text = f"{word} {COMMON}" if with_content else None
         artifact = s.Artifact(name, "summary", parents, recipe, text, text and vector_of(text), meta={"word": word})
-        post = Post(artifact, sources)
+        # A rebuild keeps a parent's meta, and with it ancestors that its new text does not show.
+        metas = msgspec.json.encode([parent.meta for parent in artifacts])
+        post = Post(artifact, sources | history.origins_of(words_in(metas)))
         posts, began = history.posts.setdefault(name, []), history.tick()
         posts.append(post)
         history.attempts[name].append(post)

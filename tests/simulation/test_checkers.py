@@ -11,7 +11,9 @@ from tests.simulation import inspection
 from tests.simulation.history import Erasure, History, Post
 from tests.simulation.restoring import destroy, restore_and_wait, take_snapshot
 from tests.simulation.scenarios import TENANT, scenario, summarise, write
+from tests.simulation.settling import settle
 from tests.simulation.storage import Drive
+from tests.simulation.words import words_in
 
 
 @scenario()
@@ -40,6 +42,25 @@ def test_a_summary_is_excused_only_by_an_erasure_in_some_post_of_its_parent(eras
     if erased:
         history.erasures[second] = Erasure("t", s.Target(record=second))
     assert history.must_exist("child", ()) != erased
+
+
+@scenario()
+async def test_a_post_goes_with_an_ancestor_that_only_the_meta_of_its_parent_showed(clients):
+    history, former, later = clients.history, await write(clients), await write(clients)
+    await clients.post(top := history.word("a", TENANT), [former])
+    await clients.post(parent := history.word("a", TENANT), [], [await clients.get_artifact(top)], "digest", False)
+    await clients.post(top, [later])
+    while not (read := await clients.get_artifact(parent)):
+        for job in await clients.lease(["digest"], 5):
+            await clients.complete(job)
+        await asyncio.sleep(1)
+    assert former not in history.origins_of(words_in(read.text))
+    assert await clients.post(child := history.word("a", TENANT), [], [read]) == "stored"
+    assert history.must_exist(child, ())
+    await clients.wait_complete(await clients.erase(former))
+    assert not await clients.get_artifact(child)
+    assert not history.must_exist(child, ())
+    await settle(clients, ["digest"])
 
 
 @scenario()
