@@ -174,6 +174,19 @@ To test the checker, 46 false replies were planted in the three nodes' record, o
 Three other alarms were the check's own mistakes. Twice it took a record's id, in a list of parents or a job's input, for its text. Once an export
 ended in the very tenth of a millisecond in which the erasure began.
 
+### The repeat on the final source
+
+The three sizes ran again, side by side, at 95e717d0. No later commit changes the source.
+
+| Nodes | Calls | Faults | Erasures | Verdict |
+| --- | --- | --- | --- | --- |
+| 3 | 110,332 | 15 | 403 | Two findings |
+| 5 | 120,517 | 22 | 496 | None broke |
+| 7 | 149,949 | 22 | 500 | One finding |
+
+Each finding was a missing artifact with no recipe, one of whose parents an `expire` could have reached. `expire` now cascades, so such an artifact must go, and
+the checker's rule was older than that. The rule now excuses just that case, and no plain deletion. Judged again by it, the same records pass. Nobody else has read that change.
+
 ### Old releases and a fresh clone
 
 `tests/upgrade` already opened, erased from and restored a sample of each of the six releases. That of b758bfc was committed one change later, as `0.1.0`.
