@@ -28,18 +28,21 @@ def test_a_try_for_the_lost_cluster_lands_over_no_later_write_and_an_edit_is_sti
         client.put_records("acme", [ticket("a", "ann", text="first"), ticket("b", "ben", text="card")])
         client.put_artifacts("acme", [summary("s", "b")])
         until(lambda: client.get_artifact("acme", "s"))
-        client.put_records("acme", [ticket("b", "ben", text="edited")])
-        client.create_snapshot()
-        for number in range(20):  # lost with the cluster, though its callers have seen their seqnos
-            client.put_records("acme", [ticket("a", "ann", text=f"lost {number}")])
-        seen = post(cluster, "refused", "")["seen"]
-        assert client.get_artifact("acme", "s").text == "card"
+        for edited in "edited", "rewritten":  # the first may meet the summary's embedding, or a term's first report
+            client.put_records("acme", [ticket("a", "ann", text="first"), ticket("b", "ben", text=edited)])
+            client.create_snapshot()
+            for number in range(20):  # lost with the cluster, though its callers have seen their seqnos
+                client.put_records("acme", [ticket("a", "ann", text=f"lost {number}")])
+            seen = post(cluster, "refused", "")["seen"]
+            if is_unfollowed := client.get_artifact("acme", "s").text != edited:
+                break
+        assert is_unfollowed
     sources = ["--snapshots", old / "snapshots", "--bundle", old / "recovery/bundle", "--key", old / "recovery.key"]
     with restored(tmp_path / "new", *sources) as group, Client(group.client_toml) as client:
         client.put_records("acme", [ticket("a", "ann", text="first")])
         assert post(group, "held", seen)["results"][0]["status"] == "unavailable"
         assert client.get_record("acme", "id-a-end").chunks[0].text == "first"
-        until(lambda: (found := client.get_artifact("acme", "s")) and found.text == "edited")
+        until(lambda: (found := client.get_artifact("acme", "s")) and found.text == edited)
 
 
 def test_an_import_names_the_rows_that_a_lost_redaction_keeps_out_and_can_send_it_again(tmp_path):
