@@ -33,7 +33,7 @@ from tests.simulation.presence import SimulatedPresence
 
 TOKEN = b"admin"
 CLIENT_S = 20.0
-PREVIOUS = Versions(SPOKEN.oldest, SPOKEN.oldest)  # this code stands in for the release before it
+PREVIOUS = Versions(SPOKEN.oldest - 1, SPOKEN.oldest)  # this code stands in for the release before it
 
 
 @dataclass(frozen=True)

@@ -22,11 +22,11 @@ class Versions(NamedTuple):
         return f"version {self.newest}" if self.oldest == self.newest else f"versions {self.oldest} to {self.newest}"
 
 
-SPOKEN = Versions(6, 7)
+SPOKEN = Versions(7, 8)
 
 
 def since(version: int, *, is_hint: bool = False) -> Meta:
-    """Marks a field that a version adds, as in `Annotated[int, since(7)] = 0`. Earlier nodes drop it without a word.
+    """Marks a field that a version adds, as in `Annotated[int, since(8)] = 0`. Earlier nodes drop it without a word.
 
     So it keeps its default until the cluster has that version, unless it is a hint, whose loss does no harm.
     """

@@ -103,8 +103,6 @@ class Access(Front):
 
     async def create_token(self, grant: s.Grant, request: s.NewToken) -> s.IssuedToken:
         expires_ms, (role, *others) = self._expiry(grant, request), request.distinct_roles
-        if "legal" in request.distinct_roles:
-            self.state.require_version(7, "the legal role")
         await self.refuse_if_erased(grant)
         await self.follower.bundled(self.state.position)  # or each try while it is away would leave a token to nobody
         issued = s.IssuedToken(f"tok-{secrets.token_hex(6)}", f"efface-{secrets.token_urlsafe(32)}")

@@ -144,7 +144,6 @@ class Backlog(Describing):
     # With `keep_serving`. A repeat logs its command again, to no effect, so that it too waits for the bundle.
 
     async def _begin_next_model(self, tenant: str, request: s.Reembed) -> s.Reembedding:
-        self.state.require_version(7, "`keep_serving`")
         (key, known), model = self._known(tenant), request.model or ""
         follows = known.model_at if request.if_model_version is None else request.if_model_version
         if not known.next_model and follows == known.model_at:
@@ -160,7 +159,6 @@ class Backlog(Describing):
         return await self._follow_new_model(tenant)
 
     async def finish_reembed(self, tenant: str, request: s.FinishReembed) -> s.TenantInfo:
-        self.state.require_version(7, "`reembed/finish`")
         key, known = self._known(tenant)
         version, position = known.next_version, self.state.position
         _require_newest_model(known, request.model)
@@ -179,7 +177,6 @@ class Backlog(Describing):
         return await self.get_tenant(tenant)
 
     async def cancel_reembed(self, tenant: str) -> s.TenantInfo:
-        self.state.require_version(7, "cancelling `reembed`")
         key, known = self._known(tenant)
         await self.decide(c.CancelNextModel(key, known.next_version))
         return await self.get_tenant(tenant)

@@ -5,7 +5,6 @@ from functools import lru_cache
 from typing import Any, TypeVar
 
 from efface.api import schemas as s
-from efface.api.conditions import OR
 from efface.base.errors import Refused, Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.parts import encoded_size
@@ -41,9 +40,7 @@ class Front:
         self.new_tenants = NewTenants(follower, self._announcer)
 
     def filter_subject(self, key: bytes, narrowing: s.Filter) -> bytes:
-        """Its digest, or nothing. Refuses a filter that this cluster cannot take."""
-        if narrowing.meta and OR in narrowing.meta:
-            self.state.require_version(7, f"`{OR}`")
+        """Its digest, or nothing."""
         self.names.check_asked(key, narrowing.subject or None, "`filter.subject`")
         return self.names.digest(key, "subject", narrowing.subject) if narrowing.subject else b""
 

@@ -36,7 +36,6 @@ class Holds(Erasing):
     async def put_hold(
         self, grant: s.Grant, tenant: str, hold_id: str, request: h.NewHold, at: ReadIndex
     ) -> h.PlacedHold:
-        self.state.require_version(7, "a legal hold")
         key, hold_id, asked = self.tenant_key(tenant), _checked(hold_id), s.Erase(request.targets)
         asked.reference, hold = hold_id, self.digests.of(key, "hold", hold_id)
         await self._check_targets(key, asked)
@@ -127,7 +126,6 @@ class Holds(Erasing):
         return h.Hold(known.id, tenant, rfc3339(known.placed_ms), deferred, known.is_in_force, is_breached)
 
     async def list_holds(self, request: h.HoldsQuery) -> h.Holds:
-        self.state.require_version(7, "a legal hold")
         active, after, page = self.state.holds.active, _place_in(request.cursor), list[tuple[int, bytes, bytes]]()
         async for keys in paced([self.tenant_key(request.tenant)] if request.tenant else list(active), TENANTS_A_STEP):
             places = ((its.placed_ms, hold, key) for key in keys for hold, its in active.get(key, {}).items())
@@ -142,7 +140,6 @@ class Holds(Erasing):
         return h.Holds(shown, f"{last[0]}-{last[1].hex()}" if last else None)
 
     async def release_hold(self, grant: s.Grant, tenant: str, hold_id: str) -> h.Released:
-        self.state.require_version(7, "a legal hold")
         hold = self.digests.of(key := self.tenant_key(tenant), "hold", hold_id.strip())
         if known := self.state.holds.get(key, hold):
             await self.log_release(c.ReleaseHold(key, self.state.tenants[key].sealed_name, hold, known.id, grant.id))

@@ -41,7 +41,6 @@ class Operating(Upgrading):
         return await self.with_upgrade(await self.ask_coordinator(GetCluster()))
 
     async def delays(self, grant: s.Grant) -> s.Delays:
-        self.state.require_version(7, "the list of delays")
         if self._last_status is None or now_s() > self._last_status[0] + STATUS_KEPT_S:
             self._last_status = now_s(), await self.ask_coordinator(GetCluster())
         cluster, outside = self._last_status[1], self.state.outside

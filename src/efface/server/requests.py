@@ -74,7 +74,6 @@ class _Matched:
 
 class Requests(Erasing):
     async def put_aliases(self, grant: s.Grant, tenant: str, request: r.Aliases) -> r.AliasesResult:
-        self.state.require_version(7, "an alias")
         _check_single(["`subject`"], [request.subject])
         _check_single((f"`aliases[{at}]`" for at in range(len(request.aliases))), request.aliases)
         self.names.spelling(key := self.tenant_key(tenant), request.subject)  # it may refuse
@@ -104,7 +103,6 @@ class Requests(Erasing):
         return r.AliasesResult("erased")
 
     async def create_request(self, grant: s.Grant, request: r.NewRequest, at: ReadIndex) -> r.RequestStatus | r.Matches:
-        self.state.require_version(7, "a request")
         listed = [grant.tenant] if grant.tenant else None if request.tenants == "*" else sorted(set(request.tenants))
         _check_subjects(request.subjects, is_one_tenant=len(listed or ()) == 1)
         _check_id(request.id, request.subjects)
@@ -264,7 +262,6 @@ class Requests(Erasing):
         return await self._status(self.logged_request(request_id, owner))
 
     def logged_request(self, request_id: str, owner: r.Owner) -> Logged:
-        self.state.require_version(7, "a request")
         sealed = self.sealer.seal_name(owner.tenant) if owner.tenant else None
         if (logged := self.tombstones.requests.find(request_id.strip(), sealed, self.state.position)) is None:
             raise not_found("request")

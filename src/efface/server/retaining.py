@@ -73,7 +73,6 @@ class Retaining(Front):
         return await self._run(key, known, Policy.open(self.sealer, own.sealed_policy), own.changed_at, request)
 
     def _retained(self, tenant: str) -> tuple[bytes, Tenant]:
-        self.state.require_version(7, "retention")
         if (known := self.living(key := self.tenant_key(tenant))) is None:
             raise not_found("tenant")
         return key, known

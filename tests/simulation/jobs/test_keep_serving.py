@@ -39,7 +39,6 @@ from tests.simulation.jobs.test_model_changes import (
 from tests.simulation.jobs.test_model_changes import finish as work_until_whole
 from tests.simulation.policies.test_holds import hold
 from tests.simulation.scripted import losing_writes, reach, simulated, within
-from tests.simulation.world import PREVIOUS
 
 TEXTS = {*NAMES, "posted", "built"}  # what `fill` stores, but for the roll-up, which has only a vector
 
@@ -163,13 +162,6 @@ async def test_a_look_up_of_the_tenants_nodes_waits_for_no_primary(shop):
     async with asyncio.timeout(0.1):
         quick = await shop.ask("get_tenant", s.TenantQuery(progress=False))
     assert quick == await shop.ask("get_tenant") and (quick.next_model.done, quick.next_model.total) == (0, 1)
-
-
-@simulated(speaks=PREVIOUS)
-async def test_it_waits_for_the_upgrade(shop):
-    await shop.store(*records(OLD))
-    for call in begin(shop, LARGER), finish(shop, LARGER), shop.ask("cancel_reembed"):
-        assert await refusal(call) == (409, "not_upgraded")
 
 
 @each_size

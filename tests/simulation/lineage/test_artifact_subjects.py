@@ -23,7 +23,6 @@ from tests.simulation.plain import record, summary
 from tests.simulation.redactions import result_of
 from tests.simulation.scripted import losing_writes, reach, simulated, within
 from tests.simulation.words import make_word
-from tests.simulation.world import PREVIOUS
 from tests.simulation.writes.test_following import as_parent, note, told
 
 CARD = make_word("t", 1)
@@ -326,22 +325,6 @@ async def test_a_later_post_without_her_does_not_bring_the_older_version_back(sh
     await shop.restore(snapshot)
     await shop.settle()
     assert await shop.found(CARD) == []
-
-
-@pytest.mark.parametrize(
-    "item",
-    [
-        answer("a", "text", "ada"),
-        replace(summary("a", ["his"], "text"), meta={"a": 1}, keep_meta=["a"]),
-        s.Record("article", impersonal=True),
-    ],
-)
-@simulated(nodes=1, speaks=PREVIOUS)
-async def test_all_of_it_waits_for_the_upgrade_to_be_finished(shop, item):
-    with pytest.raises(Refused) as refusal:
-        await shop.put(item)
-    assert (refusal.value.status, refusal.value.code) == (409, "not_upgraded")
-    assert await shop.ask("get_tenant") is None
 
 
 @anywhere

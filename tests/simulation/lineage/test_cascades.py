@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from efface.api import schemas as s
-from efface.base.errors import Refused
 from efface.shard import calls
 from efface.shard.spread import remote_parents
 from tests.simulation.bundling import Backup
@@ -15,7 +14,6 @@ from tests.simulation.folders import restore_folders
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import losing_writes, reach, simulated, within
 from tests.simulation.words import make_word
-from tests.simulation.world import PREVIOUS
 from tests.simulation.writes.test_following import as_parent, note
 
 CARD = make_word("t", 1)
@@ -212,11 +210,3 @@ async def test_nor_does_one_return_with_a_give_up_though_the_cascade_never_met_i
     await shop.give_up_first_shard()
     await reach("the shard to be back", lambda: shop.once("get_artifact", id="bystander"))
     await only_found(shop)
-
-
-@simulated(speaks=PREVIOUS)
-async def test_it_waits_for_the_end_of_an_upgrade(shop):
-    await shop.store(record("r", "text"))
-    with pytest.raises(Refused, match="cascade") as refusal:
-        await shop.put(deletion("r"))
-    assert (refusal.value.code, await shop.text("r")) == ("not_upgraded", "text")

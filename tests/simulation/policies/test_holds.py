@@ -30,7 +30,6 @@ from tests.simulation.plain import record, summary
 from tests.simulation.policies.test_requests import ADA, alias, as_token, completed, erasure, refusal
 from tests.simulation.schedule import faults_then_calm, simulate
 from tests.simulation.scripted import losing_writes, reach, simulated, waiting_for_operator, within
-from tests.simulation.world import PREVIOUS
 
 EVERYTHING = s.Target(everything=True)
 
@@ -294,12 +293,6 @@ async def test_only_the_legal_role_places_or_releases_and_a_confined_token_sees_
     first = await shop.ask("list_holds", h.HoldsQuery(limit=3))
     assert first.holds + await holds(shop, cursor=first.next) == await holds(shop)
     assert [(each.tenant, each.id) for each in await holds(shop)][2:] == [("other", "LIT-2"), ("tenant", "LIT-1")]
-
-
-@simulated(speaks=PREVIOUS)
-async def test_holds_wait_for_the_upgrade(shop):
-    for call in hold(shop), holds(shop), release(shop), shop.ask("create_token", {"role": "legal"}):
-        assert await refusal(call) == (409, "not_upgraded")
 
 
 def delaying(shop, delay_s, matches):

@@ -28,7 +28,6 @@ from tests.simulation.lineage.test_artifact_subjects import (
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import losing_writes, reach, simulated, waiting_for_operator, within
 from tests.simulation.words import make_word
-from tests.simulation.world import PREVIOUS
 from tests.simulation.writes.test_following import as_parent, note
 
 ADA = "ada@example.org"
@@ -468,10 +467,3 @@ async def test_a_match_is_one_call_to_each_shard_and_is_bounded(shop):
     assert asked == {0: 1, 1: 1, 2: 1}
     limits.REQUEST_MATCHES = 29  # the script has a process of its own
     assert await refusal(shop.ask("create_request", erasure(id="DSR-2"))) == (413, "too_many_matches")
-
-
-@simulated(nodes=1, speaks=PREVIOUS)
-async def test_all_of_it_waits_for_the_upgrade_to_be_finished(shop):
-    for asking in alias(shop, "u1", ADA), matches(shop), shop.ask("get_request", id="DSR-1"), data(shop):
-        assert await refusal(asking) == (409, "not_upgraded")
-    assert await shop.ask("get_tenant") is None

@@ -1,6 +1,7 @@
 """A tenant's rules of retention: what they take, when they run, and when they must not."""
 
 import asyncio
+import contextlib
 from datetime import UTC, datetime
 from unittest.mock import patch
 
@@ -11,18 +12,17 @@ from msgspec.structs import astuple
 from efface.api import retention as r
 from efface.api import schemas as s
 from efface.base.errors import Refused
-from efface.base.versions import SPOKEN
+from efface.base.versions import SPOKEN, Versions
 from efface.shard.retention import expiring
 from efface.shard.retention.policy import DAY_MS
 from tests.simulation.bundling import Backup
+from tests.simulation.faults import Faults
 from tests.simulation.folders import restore_folders
 from tests.simulation.lineage.test_cascades import CARD, answer
 from tests.simulation.machine import EPOCH_MS
 from tests.simulation.outside_stores.test_outside_stores import adopted, source
 from tests.simulation.plain import record, summary
 from tests.simulation.scripted import losing_writes, reach, simulated, within
-from tests.simulation.upgrades.test_versions import finish, install
-from tests.simulation.world import PREVIOUS
 
 RULE = r.Rule("closed_at", 30)
 
@@ -216,15 +216,16 @@ async def test_artifacts_without_a_recipe_go_by_their_last_post(shop):
     assert await shop.found(CARD) == ["again", "built", "new"]
 
 
-@simulated(speaks=PREVIOUS)
-async def test_it_waits_for_the_end_of_an_upgrade_from_which_older_artifacts_count(shop):
+@simulated(speaks=Versions(6, 6))
+async def test_artifacts_from_before_posts_were_dated_count_from_the_upgrade(shop):
     await shop.store(record("r", "text"))
-    await shop.store(answer("a", "r"))
-    for work in put(shop, RULE), run(shop), shop.ask("get_retention"):
-        assert await refusal_of(work) == (409, "not_upgraded")
+    with patch("efface.shard.writes.artifacts._minute_now_s", return_value=0):
+        await shop.store(answer("a", "r"))
     pass_days(shop, 100)
-    await install(shop.clients, SPOKEN)
-    await finish(shop.world)
+    async with contextlib.AsyncExitStack() as stopped:
+        for machine in shop.world.machines.values():
+            await stopped.enter_async_context(Faults(shop.clients).down(machine, power=False))
+            machine.speaks = SPOKEN
     await asyncio.sleep(20)
     pass_days(shop, 9)
     assert (await put(shop, artifacts_after_days=10, dry_run=True)).artifacts == 0

@@ -8,11 +8,9 @@ from msgspec.structs import replace
 
 from efface.api import limits
 from efface.api import schemas as s
-from efface.base.errors import Refused
 from efface.server.search_phrases import Phrase
 from tests.simulation.reads.test_search_cursors import VECTORS, names, pages, ticket
 from tests.simulation.scripted import simulated
-from tests.simulation.world import PREVIOUS
 
 spread = pytest.mark.parametrize("shards", [1, 4])
 EITHER = s.Filter(meta={"$or": [{"via.channel": "web"}, {"n": {"$gte": 28}, "via.channel": "email"}], "n": {"$ne": 0}})
@@ -104,13 +102,3 @@ async def test_searches_and_scans_take_paths_and_alternatives(shop, shards):
     for request in s.Search(VECTORS[0]), s.Search(text="case"), s.Search(VECTORS[0], "case"):
         assert numbers(await everywhere(shop, replace(request, filter=EITHER))) == expected
     assert sorted(record.meta["n"] for record in (await shop.ask("scan", s.Scan(EITHER))).records) == expected
-
-
-@simulated(speaks=PREVIOUS)
-async def test_what_an_earlier_node_would_misread_waits_for_the_end_of_an_upgrade(shop):
-    await shop.store(ticket(0))
-    weighted = s.Search(VECTORS[0], "case", weights=s.Weights(2))
-    for call in ("search", weighted), ("search", s.Search(text="case", filter=EITHER)), ("scan", s.Scan(EITHER)):
-        with pytest.raises(Refused) as refusal:
-            await shop.ask(*call)
-        assert refusal.value.code == "not_upgraded"

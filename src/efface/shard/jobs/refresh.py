@@ -109,7 +109,7 @@ def _unchecked_reload(slice_: Slice) -> int:
     state = slice_.context.state
     reloaded_at = state.losses.reloaded_at.get(slice_.shard, 0)
     known, catalog = state.tenants[slice_.tenant], slice_.catalog
-    may_lack_cascades = catalog.artifacts and len(known.shards) > 1 and state.version >= 7
+    may_lack_cascades = catalog.artifacts and len(known.shards) > 1
     is_concerned = (catalog.recipes or may_lack_cascades) and not known.gone
     return reloaded_at if is_concerned and reloaded_at > watermark_of(slice_, REFRESHED_KEY) else 0
 

@@ -40,7 +40,7 @@ class Witnessing:
         """The bundle has all entries through this one, and the recovery manifest as it is held."""
         self._due = due = self._due.joined(c.Saved(number, self._manifest_writer.held.count))
         async with self._turn:
-            if self._state.version >= 7 and not (self._told and self._told.covers(due)):
+            if not (self._told and self._told.covers(due)):
                 saved = self._due
                 if not await self._tell_witness(saved):
                     await self._name_witness(saved)

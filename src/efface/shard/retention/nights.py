@@ -34,7 +34,7 @@ class NightlyRetention:
 
     async def note_time(self) -> None:
         """Each night, rules or not, since no post is dated before the last such time."""
-        if (primary := self._primary).replica.number == 0 and self._state.version >= 7:
+        if (primary := self._primary).replica.number == 0:
             await primary.propose(c.RetentionRan(await agreed_ms(primary.env, self._state), None, {}))
 
     async def run(self) -> None:

@@ -54,7 +54,7 @@ async def write_artifacts(primary: Primary, call: calls.WriteArtifacts) -> calls
     if people := artifact_subjects.people_of(primary, call.drafts):
         await primary.recovery_records.admit(call.tenant)
         kept = await hidden.ask_owners(primary, call.tenant, people)
-    if primary.state.version >= 7 and not all(draft.recipe or draft.deleted for draft in call.drafts):
+    if not all(draft.recipe or draft.deleted for draft in call.drafts):
         await primary.clock.set_if_due()
     async with primary.publishing.turn(call.tenant, call.drafts[0].key):
         outcomes = await _publish_all(primary, call, fence, kept, bereft := list[bytes]())
@@ -228,7 +228,7 @@ def _publish(
             writes_of(item), item.head.seqno + len(recovery_records) + len(items), draft.write_digest
         )
         items.append(with_detail(item, writes=writes))
-    if not draft.recipe and primary.state.version >= 7:
+    if not draft.recipe:
         items[-1] = with_detail(items[-1], posted_s=_minute_now_s(primary))
     item = changes.store(primary, slice_, items, len(recovery_records))[-1]
     primary.recovery_records.note(slice_.tenant, recovery_records)
