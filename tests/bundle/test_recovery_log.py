@@ -80,6 +80,31 @@ def test_a_reader_of_one_shard_fetches_only_the_segments_that_may_hold_it(tmp_pa
     asyncio.run(main())
 
 
+@pytest.mark.parametrize("fate", ["missed once", "missed always", "deleted", "unmounted"])
+def test_a_listed_segment_counts_as_deleted_only_once_a_listing_with_the_gate_lacks_it(tmp_path, fate):
+    async def main():
+        bundle, name = bundle_in(tmp_path / "place"), segments.new_name(1)
+        store, get, missed = bundle.store, bundle.store.get, []
+        await gate.swap(bundle, gate.Gate("o", 0, True), None)
+        await store.swap(name, segments.frame(bundle, 0, [entry(1)]), None)
+
+        async def missing(name):
+            if missed and fate == "missed once":
+                return await get(name)
+            missed.append(name)
+            await store.delete({"deleted": [name], "unmounted": [name, gate.GATE]}.get(fate, []))
+            return None
+
+        with patch.object(store, "get", missing):
+            return await reading.shard_entries([bundle], 0)
+
+    if fate == "unmounted":
+        with pytest.raises(ArchiveError, match="has gone"):
+            asyncio.run(main())
+    else:
+        assert asyncio.run(main()) == ([entry(1)] * (fate == "missed once"), fate != "missed always")
+
+
 def test_runs_continue_a_log_by_their_links_and_the_longest_branch_wins():
     overlapping = [run(3, b"4", b"5"), run(1, b"2", b"3"), run(2, b"3", b"4")]
     forked, past_a_gap = run(2, b"other"), run(7, b"8")

@@ -2,13 +2,14 @@
 
 import contextlib
 from collections.abc import AsyncIterator, Iterable
+from itertools import starmap
 from typing import NamedTuple
 
 from efface.base.tasks import TaskGroup, paced, together
 from efface.bundle.recovery_log import segments
-from efface.bundle.recovery_log.gate import FOLDER
-from efface.bundle.recovery_log.segments import CONTROL, Entry, Opened, Run
-from efface.bundle.stores.objects import Conflict, ObjectStore
+from efface.bundle.recovery_log.gate import FOLDER, GATE
+from efface.bundle.recovery_log.segments import CONTROL, COPIES, Entry, Opened, Run
+from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore
 from efface.bundle.tail import Bundle
 
 PARALLEL = 16
@@ -26,14 +27,34 @@ class Runs(NamedTuple):
 
 
 async def read(bundle: Bundle, names: Iterable[str]) -> AsyncIterator[tuple[str, Opened]]:
-    """Those that are still there."""
+    """Those that no checkpoint has deleted."""
+    async for name, data in _fetch(bundle.store, names):
+        steps = paced(segments.frames_in(bundle, data), FRAMES_A_STEP)
+        yield name, segments.joined([frame async for step in steps for frame in step])
+
+
+async def _fetch(store: ObjectStore, names: Iterable[str]) -> AsyncIterator[tuple[str, bytes]]:
+    missing = list[str]()
     async for some in paced(names, PARALLEL):
         async with TaskGroup() as group:
-            reads = [group.start(bundle.store.get(name)) for name in some]
+            reads = [group.start(store.get(name)) for name in some]
         async for [(name, done)] in paced(zip(some, reads, strict=True), 1):
             if stored := done.result():
-                steps = paced(segments.frames_in(bundle, stored.data), FRAMES_A_STEP)
-                yield name, segments.joined([frame async for step in steps for frame in step])
+                yield name, stored.data
+            else:
+                missing.append(name)
+    for name in await _still_listed(store, missing) if missing else ():
+        stored = await store.get(name)
+        yield name, stored.data if stored else b""  # which is a damaged segment
+
+
+async def _still_listed(store: ObjectStore, missing: list[str]) -> list[str]:
+    """A segment counts as deleted only once a listing lacks it. The gate tells that listing from an empty mount's."""
+    listed = set(await store.names(COPIES)) if any(name.startswith(COPIES) for name in missing) else set()
+    listed.update(await store.names(FOLDER))
+    if GATE not in listed:
+        raise ArchiveError(f"the recovery log has gone from {store.place}")
+    return [name for name in missing if name in listed]
 
 
 async def shard_entries(places: Iterable[Bundle], shard: int) -> Entries:
@@ -65,14 +86,14 @@ async def control_runs(places: Iterable[Bundle]) -> Runs:
 async def copy(source: ObjectStore, target: ObjectStore) -> None:
     """Once the source's gate is closed. Any copy of a segment then has all that was acknowledged of it."""
 
-    async def copy_one(name: str) -> None:
-        if stored := await source.get(name):
-            with contextlib.suppress(Conflict):
-                await target.swap(name, stored.data, None)
+    async def write(name: str, data: bytes) -> None:
+        with contextlib.suppress(Conflict):
+            await target.swap(name, data, None)
 
     present = set(await segments.names_in(target))
     async for some in paced([name for name in await segments.names_in(source) if name not in present], PARALLEL):
-        await together(*map(copy_one, some))
+        fetched = [each async for each in _fetch(source, some)]
+        await together(*starmap(write, fetched))
 
 
 async def drop_copies(store: ObjectStore) -> None:
