@@ -61,3 +61,53 @@ def test_a_file_of_aliases_is_read_whole_before_anything_is_stored(efface, clien
     several = good.replace("a@example.org", "a@example.org, b@example.org")
     printed = efface("aliases", tenant, "-", answer=several + good, code=Exit.BAD_ROWS)
     assert ("1 stored" in printed, "line 1: `aliases[0]`" in printed) == (True, True)
+
+
+def line(subject, *aliases, revision=1):
+    return json.dumps({"subject": subject, "aliases": aliases, "revision": revision}) + "\n"
+
+
+@pytest.mark.parametrize(
+    ("lines", "problem"),
+    [
+        (line("Ada@x.org", "old@x.org") + line("ben") + line("ada@x.org", "new@x.org"), "lines 1 and 3"),
+        (line("ada", "a@x.org").replace('"revision"', '"aliases": [], "revision"'), "'aliases' twice"),
+        ("\n", "no lines"),
+    ],
+)
+def test_a_file_of_aliases_that_would_drop_some_is_refused(efface, client, lines, problem):
+    assert problem in efface("aliases", tenant := unique(), "-", answer=lines, code=Exit.BAD_INPUT)
+    assert client.get_tenant(tenant) is None
+
+
+def test_a_file_of_aliases_may_have_a_history_and_no_damaged_id(efface, client):
+    history = line("ada", "a") + line("ada", "b") + 2 * line("ada", "c", revision=2)
+    printed = efface("aliases", tenant := unique(), "-", answer=history + line("4417.0", "d"), code=Exit.BAD_ROWS)
+    assert ("line 5: '4417.0'" in printed, "is new" in printed) == (True, True)
+    assert [alias for alias in "abcd" if client.match_request([alias], tenants=[tenant]).matches] == ["c"]
+    assert "1 stored" in efface("aliases", tenant, "-", "--literal-ids", answer=line("4417.0", "d"))
+
+
+def test_a_request_that_may_have_left_something_out_fails(efface, client):
+    tenant, case, address = unique(), unique(), f"{unique()}@example.org"
+    client.put_records(tenant, [Record("T-1", [address]), Record("T-2", [address.replace("@", "+shop@")])])
+    assert "almost alike" in efface("request", "access", f"look {case}", address, code=Exit.FAILED)
+    assert "T-1" in efface("request", "data", f"look {case}", code=Exit.FAILED)
+    assert "almost alike" in efface("request", "erase", case, address, answer="n\n", code=Exit.NOT_CONFIRMED)
+    assert "complete" in efface("request", "erase", case, address, "--yes", "--wait", code=Exit.FAILED)
+    assert "almost alike" in efface("request", "status", case, code=Exit.FAILED)
+
+
+def test_an_export_is_not_copied_into_a_tenant_that_lacks_its_aliases(efface, client):
+    tenant, copy, address = unique(), unique(), f"{unique()}@example.org"
+    client.put_records(tenant, [Record("T-1", ["ada"])])
+    client.put_aliases(tenant, "ada", [address], revision=1)
+    assert "follows no alias" in efface("export", tenant, "--subject", address, code=Exit.FAILED)
+    [exported] = (each for each in efface("export", tenant).splitlines() if each.startswith("{"))
+    Path("export.jsonl").write_text(exported)
+    assert "would miss the copy" in efface("import", copy, "export.jsonl", code=Exit.FAILED)
+    assert client.get_tenant(copy) is None
+    client.put_aliases(copy, "ada", [address], revision=1)
+    efface("import", copy, "export.jsonl")
+    efface("import", other := unique(), "export.jsonl", "--without-aliases")
+    assert all(client.get_record(each, "T-1") for each in (copy, other))

@@ -200,3 +200,13 @@ def test_a_tenants_request_stays_in_it_and_an_auditor_can_only_look_it_up(page, 
     page.get_by_label("Made by a token of").fill(tenant)
     page.keyboard.press("Enter")
     expect(page.locator("dl")).to_contain_text("2 records in 1 tenant")
+
+
+def test_a_request_that_leaves_out_a_near_id_is_not_shown_as_a_success(page, cluster, api, tenant, address, case):
+    records = [{"id": "M-1", "subjects": [address]}, {"id": "M-2", "subjects": [address.replace("@", "+shop@")]}]
+    api.ok("POST", path(tenant, "records"), {"records": records})
+    sign_in(page, cluster.token, "Requests")
+    preview(page, "erasure", case, address)
+    page.get_by_role("button", name="Erase 1 subject").click()
+    expect(page.get_by_text("may have been left out")).to_be_visible()
+    expect(page.get_by_text("Every match is blocked")).to_have_count(0)

@@ -13,7 +13,7 @@ from msgspec import UNSET, UnsetType
 from msgspec.structs import asdict
 
 from efface.api import limits
-from efface.api.schemas import Filter, StoredRecord
+from efface.api.schemas import Filter, StoredRecord, TenantInfo
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import ID, decode_json, json_option, tenant_argument, with_client
 from efface.cli.output import counted, print_json, remark, table
@@ -27,12 +27,13 @@ _LINE_ENDS = [(sign.encode(), b"\\u%04x" % ord(sign)) for sign in "\x85\u2028\u2
 class _Annotated(StoredRecord):
     language: str | UnsetType = UNSET  # its tenant's, which an import gives to a new one
     impersonal: bool | UnsetType = UNSET
+    has_aliases: bool | UnsetType = UNSET  # its tenant has, and no call reads them back
 
 
-def _as_exported(record: StoredRecord, language: str | None) -> StoredRecord:
-    if record.subjects and not language:
-        return record
-    return _Annotated(**asdict(record), language=language or UNSET, impersonal=not record.subjects or UNSET)
+def _as_exported(record: StoredRecord, info: TenantInfo | None) -> StoredRecord:
+    of_tenant = {"language": info.language, "has_aliases": info.has_aliases} if info else {}
+    notes: dict[str, Any] = {key: its for key, its in {**of_tenant, "impersonal": not record.subjects}.items() if its}
+    return _Annotated(**asdict(record), **notes) if notes else record
 
 
 def parse_filter(_ctx: click.Context, _param: click.Parameter, text: str | None) -> Filter | None:
@@ -76,7 +77,7 @@ def running_count(label: str) -> Iterator[Callable[[int], None]]:
 
 @click.command()
 @tenant_argument
-@click.option("--subject", type=ID, help="Only this person's records, as for a request for access.")
+@click.option("--subject", type=ID, help="Only the records that have this subject. It follows no alias.")
 @click.option("--filter", "narrowing", callback=parse_filter, metavar="JSON", help="Only the records that match.")
 @click.option("--vectors/--no-vectors", default=True, show_default=True, help="Give each chunk's vector, in base64.")
 @with_client
@@ -89,13 +90,16 @@ def export(client: Client, tenant: str, subject: str | None, narrowing: Filter |
     count, info = 0, client.get_tenant(tenant)
     with running_count("Exported") as show:
         for records in pages(client, tenant, narrowing, vectors):
-            _write([_as_exported(record, info.language if info else None) for record in records])
+            _write([_as_exported(record, info) for record in records])
             count += len(records)
             if not sys.stdout.isatty():
                 show(count)
     sys.stdout.flush()
     if vectors and info and (now := client.get_tenant(tenant)) and now.model_version != info.model_version:
         raise Stop(Exit.FAILED, "the tenant's model changed meanwhile, so the vectors may be of both; export again")
+    if narrowing and narrowing.subject and not count and info and info.has_aliases:
+        advice = "An export follows no alias, and `efface request access` does."
+        raise Stop(Exit.FAILED, "no record that matches has this subject, which may be an alias", advice)
     remark(f"Exported {counted(count, 'record')}.")
 
 

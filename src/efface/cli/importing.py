@@ -96,6 +96,7 @@ def _pairs(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -> tup
     metavar="NAME",
     help="Stem a new tenant's words as english, german, ...  [default: an export's own, or none]",
 )
+@click.option("--without-aliases", is_flag=True, help="Copy an export into a tenant that lacks its aliases.")
 @click.option("--literal-ids", is_flag=True, help="Take ids such as NULL or 8052.0 as meant, not as damaged.")
 @click.option("--literal-text", is_flag=True, help="Keep the markup of HTML, and pasted files in base64.")
 @click.option("--merge", is_flag=True, help="Erase a stored record whose row adds an erased person: it is theirs.")
@@ -141,6 +142,7 @@ def import_file(
     redact_column: str | None,
     chunk_chars: int,
     language: str | None,
+    without_aliases: bool,
     literal_ids: bool,
     literal_text: bool,
     merge: bool,
@@ -207,6 +209,8 @@ def import_file(
     try:
         with open_text(path, encoding) as file:
             survey = Survey(read(file, first := dataclasses.replace(layout, notes=Notes())))
+            if first.notes.has_aliases and not without_aliases:
+                _require_aliases(client, tenant)
             if survey.counts:
                 _set_language(client, tenant, language, first.notes.language, dry_run)
             batches = in_batches(histories(read(file, layout), survey), tally)
@@ -227,6 +231,13 @@ def import_file(
     if dry_run:
         overview.show(tally, as_json)
     _conclude(tally, path)
+
+
+def _require_aliases(client: Client, tenant: str) -> None:
+    if not ((info := client.get_tenant(tenant)) and info.has_aliases):
+        problem = "the exported tenant has aliases and this one has none, so privacy requests would miss the copy"
+        advice = "No export has aliases. First load them with `efface aliases`, or pass --without-aliases."
+        raise Stop(Exit.FAILED, problem, advice, "Nothing was imported.")
 
 
 def _set_language(client: Client, tenant: str, asked: str | None, exported: str | None, dry_run: bool) -> None:

@@ -31,7 +31,7 @@ COMMANDS = {
     "erasure": "efface.cli.erasure:erasure",
     "request": "efface.cli.requests:request",
     "hold": "efface.cli.holds:hold",
-    "aliases": "efface.cli.requests:aliases",
+    "aliases": "efface.cli.aliases:aliases",
     "bridge": "efface.cli.bridge:bridge",
     "status": "efface.cli.operate:status",
     "settings": "efface.cli.settings:settings",

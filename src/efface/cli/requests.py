@@ -1,23 +1,18 @@
-"""`efface aliases` and `efface request`."""
+"""`efface request`."""
 
-from collections import Counter, deque
-from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import BinaryIO, get_args
+from collections.abc import Callable
 
 import click
-import msgspec
 
 from efface.api import requests as r
 from efface.api.schemas import Match
 from efface.base.errors import Refused
 from efface.cli.exits import Exit, Stop
-from efface.cli.options import ID, confirm, json_option, tenant_argument, with_client, yes_option
+from efface.cli.options import ID, confirm, json_option, with_client, yes_option
 from efface.cli.output import counted, print_json, remark, say, table
 from efface.client import Client
 from efface.client.requests import Tenants
 
-CALLS_AT_ONCE = 32
 _NAME_HER = "Give the right subject's id in place of the alias, with --tenant."
 
 owner_option = click.option("--tenant", type=ID, help="For a request that a token of this tenant has made.")
@@ -37,53 +32,6 @@ def with_person(command: Callable[..., None]) -> Callable[..., None]:
     return click.argument("subjects", type=ID, nargs=-1, required=True)(tenants(command))
 
 
-@click.command()
-@tenant_argument
-@click.argument("file", type=click.File("rb"))
-@json_option
-@with_client
-def aliases(client: Client, tenant: str, file: BinaryIO, as_json: bool) -> None:
-    """Set the other ids by which requests find subjects. Safe to run again.
-
-    FILE, or - for stdin, has lines like {"subject": "user-17", "aliases": ["ada@example.org"], "revision": 1}.
-    """
-    lines, tally = list(_lines(file)), Counter(dict.fromkeys(get_args(r.AliasStatus), 0))
-    refused, in_flight = list[str](), deque[tuple[int, Future[r.AliasStatus]]]()
-
-    def settle() -> None:
-        number, call = in_flight.popleft()
-        try:
-            tally[call.result()] += 1
-        except Refused as refusal:
-            if refusal.status != 400:
-                raise
-            refused.append(f"line {number}: {refusal.message}")
-
-    with ThreadPoolExecutor(CALLS_AT_ONCE) as pool:
-        for number, one in lines:
-            call = pool.submit(client.put_aliases, tenant, one.subject, one.aliases, revision=one.revision)
-            in_flight.append((number, call))
-            if len(in_flight) > 2 * CALLS_AT_ONCE:
-                settle()
-        while in_flight:
-            settle()
-    if as_json:
-        print_json(dict(tally))
-    else:
-        say(", ".join(f"{count:,} {status}" for status, count in tally.items()))
-    if refused:
-        raise Stop(Exit.BAD_ROWS, f"{counted(len(refused), 'line')} could not be stored", *refused[:20])
-
-
-def _lines(file: BinaryIO) -> Iterator[tuple[int, r.Aliases]]:
-    for number, line in enumerate(file, 1):
-        try:
-            if text := line.decode("utf-8-sig").strip():
-                yield number, msgspec.json.decode(text, type=r.Aliases)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise Stop(Exit.BAD_INPUT, f"line {number}: {error}", "Nothing was changed.") from error
-
-
 @click.group()
 def request() -> None:
     """One privacy request for a person, across tenants and by her aliases."""
@@ -100,7 +48,8 @@ def match(client: Client, subjects: tuple[str, ...], tenants: Tenants, as_json: 
         print_json(found)
     else:
         click.echo(_table(found.matches))
-    _remark_on_doubts(found)
+    for doubt in _doubts(found):
+        remark(doubt)
     if found.ambiguous:
         remark(f"Several subjects of one tenant have this alias. {_NAME_HER}")
 
@@ -121,7 +70,7 @@ def erase(
         if found.ambiguous:
             raise _ambiguous(found.matches)
         if not _is_logged(client, request_id):
-            click.echo(_table(found.matches), err=True)
+            click.echo("\n".join([_table(found.matches), *_doubts(found)]), err=True)
             confirm(f"Erase {counted(len(found.matches), 'subject')} for ever?" if found.matches else "Log that?")
     status = _create(client, request_id, "erasure", subjects, tenants)
     _report(client.wait_for_request(request_id) if wait else status, as_json)
@@ -154,13 +103,14 @@ def status(client: Client, request_id: str, tenant: str | None, wait: bool, as_j
 @with_client
 def data(client: Client, request_id: str, tenant: str | None) -> None:
     """Print an access request's records and artifacts, as JSON lines. No erasure reaches that copy."""
-    _require_match(client.get_request(request_id, tenant=tenant))
+    _require_match(found := client.get_request(request_id, tenant=tenant))
     shared = 0
     for item in client.request_data(request_id, tenant=tenant):
         print_json({"record" if isinstance(item, r.DataRecord) else "artifact": item})
         shared += item.shared
     if shared:
         remark(f"Review the {counted(shared, 'item')} marked `shared`, which may hold other people's data.")
+    _require_no_doubt(found)
 
 
 def _is_logged(client: Client, request_id: str) -> bool:
@@ -200,26 +150,30 @@ def _report(found: r.RequestStatus, as_json: bool) -> None:
         say(f"{found.id}: {found.type}, {found.state}; it matched {matched}")
         for erasure in found.erasures:
             say(f"  erasure {erasure}")
-    _remark_on_doubts(found)
     _require_match(found)
     if found.held:
         problem = (
             f"a legal hold defers the erasure of {counted(found.held, 'subject')}, whose held records stay visible"
         )
-        raise Stop(Exit.FAILED, problem, "The request goes on by itself once the hold is released.")
+        raise Stop(Exit.FAILED, problem, "The request goes on by itself once the hold is released.", *_doubts(found))
+    _require_no_doubt(found)
 
 
-def _remark_on_doubts(found: r.RequestStatus | r.Matches) -> None:
-    if found.near:
-        remark(
-            f"Not matched, but spelled almost alike: {counted(found.near, 'subject')}. See `efface erase --dry-run`."
-        )
-    if found.unknown_tenants:
-        remark(f"{counted(found.unknown_tenants, 'listed tenant')} never held data; check the spelling.")
+def _doubts(found: r.RequestStatus | r.Matches) -> list[str]:
+    near = f"Not matched, but spelled almost alike or linked by an alias: {counted(found.near, 'subject')}."
+    unknown = f"{counted(found.unknown_tenants, 'listed tenant')} never held data; check the spelling."
+    return [f"{near} See `efface erase --dry-run`."] * bool(found.near) + [unknown] * bool(found.unknown_tenants)
+
+
+def _require_no_doubt(found: r.RequestStatus) -> None:
+    if doubts := _doubts(found):
+        advice = "Send a request with a new ID for what is hers."
+        raise Stop(Exit.FAILED, "the request may have left some of her data out", *doubts, advice)
 
 
 def _require_match(found: r.RequestStatus) -> None:
     if found.state == "unmatched":
         doubt = ["A loss or an outside store may hide a match."] if found.found is None else []
         advice = "If she is stored under another id, set her aliases, and send a request with a new ID."
-        raise Stop(Exit.FAILED, "nobody had these ids or aliases, so nothing was blocked or found", *doubt, advice)
+        problem = "nobody had these ids or aliases, so nothing was blocked or found"
+        raise Stop(Exit.FAILED, problem, *_doubts(found), *doubt, advice)

@@ -43,6 +43,7 @@ T = TypeVar("T")
 class _Exported(Record):
     version: int | None = None  # which means nothing to another tenant
     language: str | None = None  # of the tenant that it comes from
+    has_aliases: bool = False  # likewise
 
 
 @dataclass
@@ -52,6 +53,7 @@ class Notes:
     of_rows: Counter[str] = field(default_factory=Counter)  # how many rows each holds for
     of_columns: list[str] = field(default_factory=list)
     language: str | None = None  # that an export names
+    has_aliases: bool = False  # the exported tenant has
 
 
 @dataclass(frozen=True)
@@ -248,8 +250,9 @@ def read_records(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
     def parse(line: str) -> Record:
         exported = decode(line)
         exported.redact |= layout.redacts_all
-        *fields, version, language = msgspec.structs.astuple(exported)
+        *fields, version, language, has_aliases = msgspec.structs.astuple(exported)
         record, layout.notes.language = Record(*fields), layout.notes.language or language
+        layout.notes.has_aliases |= has_aliases
         _refuse_repeats(line)
         if version is None:  # an export's ids are those that a cluster has held, whatever they look like
             ids.check([record.id], layout.literal_ids)

@@ -39,6 +39,5 @@ class Describing(Front):
         best = [node for node, shards in held.items() if len(shards) == most or most < len(known.shards)]
         urls = [self.state.nodes[node].member.url(self.env.settings.tls) for node in best]
         shape = len(known.shards), known.dim or None, urls, key in self.state.spreading, known.subject_match
-        return s.TenantInfo(
-            *shape, known.model or None, known.model_at, key in self.state.reembedding, known.language or None
-        )
+        model = known.model or None, known.model_at, key in self.state.reembedding
+        return s.TenantInfo(*shape, *model, known.language or None, has_aliases=key in self.state.aliased_at)

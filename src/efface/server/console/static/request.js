@@ -21,7 +21,7 @@ export function showRequest(kept, request) {
 
 /** For a dry run or a status. */
 export const doubts = ({ near, unknown_tenants: unknown }) => [
-  near > 0 && notice("warn", `Not matched, but spelled almost the same: ${count(near, "stored id")}. A preview under New erasure lists those of a tenant.`),
+  near > 0 && notice("warn", `Not matched, but spelled almost the same or linked by an alias: ${count(near, "stored id")}. A preview under New erasure lists those of a tenant.`),
   unknown > 0 && notice("warn", `${count(unknown, "listed tenant")} never held data. Check the spelling.`),
 ];
 
@@ -41,11 +41,12 @@ export function requestPage({ grant, kept, signal, watch }) {
   return [region, result];
 }
 
-function headline({ type, state, found, held }) {
+function headline({ type, state, found, held, near, unknown_tenants: unknown }) {
   if (state === "held") return notice("bad", `A legal hold defers the erasure of ${count(held, "subject")}. ${DEFERRAL} The request then goes on by itself.`);
   if (state === "unmatched") return [notice("warn", UNMATCHED), found === null && notice("warn", MAY_HAVE_MISSED)];
   if (type === "access") return null;
   const rest = state === "complete" ? "Each erasure's certificate says what was checked." : "The proof is ready once every erasure is complete.";
+  if (near > 0 || unknown > 0) return notice("warn", `The matches are blocked, but some of the person's data may have been left out. ${rest}`);
   return notice("good", `Every match is blocked: no search or read returns the data any more. ${rest}`);
 }
 
