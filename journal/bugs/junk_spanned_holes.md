@@ -8,5 +8,8 @@ both ends of such junk, but not those inside, and zeros over a hole need room.
 
 **Fix.** Junk is listed by the pages that hold something.
 
-**Left.** Unused slots are holes too. If a power loss keeps a later page of new slots and not an earlier one, the start marks those
-slots as shredded, and needs their page. On a disk with no free block, that replica stays closed until there is one.
+**A sibling.** Unused slots are holes too. If a power loss kept a later page of new slots and not an earlier one, the start marked those
+slots as shredded, and needed their page. On a disk with no free block, that replica stayed closed. No slot after such a hole was ever
+synced, so a start now ends the table at the hole, and empties the later slots where they lie.
+
+**Test** of the sibling: `test_a_start_writes_into_no_page_of_slots_that_a_power_loss_took`.

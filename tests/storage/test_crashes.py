@@ -1,9 +1,11 @@
 """A segment store against a dict, with the power cut or the process killed at any write."""
 
 import asyncio
+import errno
 import random
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from itertools import product
 from typing import Any
 
 import pytest
@@ -15,6 +17,7 @@ from msgspec.structs import replace
 from efface.base.items import Item
 from efface.engine.heads import Heads
 from efface.engine.storage.cipher import Cipher
+from efface.engine.storage.layout import slot_offset
 from efface.engine.storage.manifest import Listing, Manifest
 from tests.fakes.disk import MemoryDisk, PowerCut
 from tests.storage.direct import inspect, put_stubs
@@ -162,6 +165,79 @@ class SegmentStoreAgainstDict(RuleBasedStateMachine):
 
 TestSegmentStoreAgainstDict = SegmentStoreAgainstDict.TestCase
 TestSegmentStoreAgainstDict.settings = settings(max_examples=200, stateful_step_count=40, deadline=None)
+
+
+def started(seed: int) -> SegmentStoreAgainstDict:
+    (steps := SegmentStoreAgainstDict()).start(seed, has_manifest=True)
+    return steps
+
+
+def test_a_header_that_a_failed_sync_lost_is_on_the_disk_before_the_manifest_lists_its_file() -> None:
+    for seed, cut in product([2001075, *range(40)], range(12)):
+        steps = started(seed)
+        steps.put([(1, 3, 1, 25), (2, 2, 64, 70), (3, 2, 64, 70), (5, 3, 1, 1)], None, True, None)
+        steps.fail_a_sync()
+        steps.shred(cut, kill_only=False)
+        assert not steps.segment_store.damaged
+
+
+@pytest.mark.parametrize("cut", range(12))
+def test_a_file_that_a_killed_process_had_deleted_stays_deleted_after_the_next_shred(cut: int) -> None:
+    for seed in range(20):
+        steps = started(seed)
+        steps.put([(0, 1, 64, 1)], None, False, None)
+        steps.sync(None, False)
+        steps.drop(0)
+        steps.shred(cut, kill_only=True)
+        steps.drop(0)
+        steps.shred(None, False)
+        steps.disk.power_loss()
+        assert not steps.disk.listdir(FOLDER)
+
+
+def test_a_stub_is_on_the_disk_before_a_start_shreds_the_rest_of_its_record() -> None:
+    for seed in range(200):
+        steps = started(seed)
+        steps.put([(0, 1, 64, 1)], None, False, None)
+        steps.put([(0, 1, 64, 25)], None, False, None)
+        steps.sync(2, kill_only=False)
+        steps.put_stubs({0}, True, None, False)
+        steps.restart(kill_only=True)
+        stub = steps.now.get(0)
+        steps.restart(kill_only=False)
+        assert not stub or steps.now[0].head.seqno == stub.head.seqno
+
+
+@pytest.mark.parametrize("load", [reopen, reopen_quickly])
+async def test_a_start_writes_into_no_page_of_slots_that_a_power_loss_took(load, monkeypatch) -> None:
+    """Such a page is a hole in the file, and a full disk has no block for it."""
+
+    def listing() -> Listing:
+        return Listing(Manifest(disk, "manifest"), bytes(16))
+
+    segment_store, _ = reopen(disk := MemoryDisk(), PLAIN, listing())
+    segment_store.put(synced := [record(number) for number in range(2000)])
+    await segment_store.sync()
+    segment_store.put([record(number) for number in range(2000, 2300)])
+    segment = segment_store.segments[-1]
+    hole = (slot_offset(segment.slots) // 4096 - 1) * 4096
+    assert slot_offset(listing().slots().get(segment.id, 0)) < hole
+    disk.write(segment.path, hole, bytes(4096))
+    write = disk.write
+
+    def write_on_full_disk(path: str, offset: int, data: bytes) -> None:
+        if path == segment.path and offset < hole + 4096 and hole < offset + len(data):
+            raise OSError(errno.ENOSPC, "No space left on device", path)
+        write(path, offset, data)
+
+    monkeypatch.setattr(disk, "write", write_on_full_disk)
+    for _ in range(2):
+        segment_store, items = load(disk, PLAIN, listing())
+        assert by_key(synced).items() <= items.items() and not segment_store.damaged
+        await segment_store.shred()
+        assert (await inspect(disk, FOLDER, PLAIN, b"", audit=True)).clean
+        assert not disk.holds(marker(2299, 1))
+        disk.power_loss()
 
 
 @pytest.mark.parametrize("sector_bytes", [512, 7])

@@ -37,3 +37,6 @@ class Overlay:
 
     def truncate(self, path: str, length: int) -> None:
         self._sizes[path] = min(self.size(path), length)
+
+    def sync(self, path: str) -> None:
+        """No repair outlasts the overlay."""

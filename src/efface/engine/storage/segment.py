@@ -197,12 +197,31 @@ class Recovery:
         self._index_ranges: list[Range] = []  # of the sound index frames, newest first
         self._gaps: dict[range, Range] = {}  # the slots and the bytes between two frames that slots claim
         self._is_listed = 0 < listed_slots == segment.slots
+        self._end_at_empty_slot()
+        if synced is None and segment.slots and not self.damaged:
+            disk.write(segment.path, 0, segment.header(cipher, 0))  # for the sync after which the manifest lists it
         self._seal_old_slots(synced)
 
     @property
     def is_synced(self) -> bool:
         """After `frames`: the manifest has all its slots, and there is no trace of a crash or of damage."""
         return self._is_listed and self.appendable
+
+    def _end_at_empty_slot(self) -> None:
+        """No slot after an unsynced, empty one was ever synced, so those are emptied too.
+
+        To shred the empty slot instead could need a block, which a full disk does not have.
+        """
+        segment, first = self._segment, max(self._synced, self._tail.slot)
+        slots = [self._table[slot * SLOT_BYTES : (slot + 1) * SLOT_BYTES] for slot in range(first, segment.slots)]
+        if EMPTY_SLOT not in slots:
+            return
+        segment.slots = first + slots.index(EMPTY_SLOT)
+        later = ((slot, slot + 1) for slot, raw in enumerate(slots, first) if slot > segment.slots and any(raw))
+        for start, end in coalesce(later):
+            write_zeros(self._disk, segment.path, slot_offset(start), slot_offset(end))
+        self._table = self._table[: segment.slots * SLOT_BYTES].ljust(len(self._table), b"\0")
+        self.junk.append((segment.id, 0, 0, 0, 0))  # so that a `shred` makes those zeros durable
 
     def _seal_old_slots(self, synced: int | None) -> None:
         """Takes a segment of version 1 to version 2, where it lies.
@@ -332,6 +351,8 @@ class Recovery:
             else:
                 illegible.add(slot)
         self._name_from_frames(illegible)
+        if torn:  # they may be the rest of a record, whose stub a killed process wrote and did not sync
+            self._disk.sync(self._segment.path)
         # At once, or the next sync would count them as synced and the next start would call them damage.
         self._segment.shred_slots(self._disk, torn)
         self.appendable &= not self.junk and not self.damaged
