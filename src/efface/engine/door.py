@@ -123,7 +123,18 @@ class Door:
         return {dead[key]: last for key, last in self.redactions(tenant, dead).items()}
 
     def erased_people(self, people: list[bytes]) -> set[bytes]:
+        """Those with a tombstone. All that names one of them as its subject is refused and destroyed."""
         return self.logged.among(people, self._state.position) if people else set()
+
+    def unmentionable(self, tenant: bytes, people: list[bytes]) -> set[bytes]:
+        """Those whom no artifact's name or `meta` may show: the erased, and those whose erasure a hold has deferred.
+
+        A deferred erasure takes her other records by their ids, and later cannot reach what was rebuilt without them.
+        """
+        erased = self.erased_people(people)
+        if not (people and tenant in self._state.holds.deferred_at):
+            return erased
+        return erased | self.logged.guards.deferred(tenant, people, self._state.position)
 
     def is_named(self, key: bytes) -> bool:
         """Whether a redaction has given this key to its record."""

@@ -72,7 +72,7 @@ class _Afterwards:
         return self.namesakes.include_any(head, body, self._erased_among)
 
     def _erased_among(self, people: list[bytes]) -> set[bytes]:
-        return self._targets.intersection(people) | self._view.context.door.erased_people(people)
+        return self._targets.intersection(people) | self._view.context.door.unmentionable(self.tenant, people)
 
 
 async def lost_with(view: View, targets: set[bytes], find_undeleted: FindUndeleted) -> Lost:

@@ -218,6 +218,13 @@ class Guards:
         """
         return list(map(_deferral, self._db.execute(query, (tenant, _array(digests), through, reference or ""))))
 
+    def deferred(self, tenant: bytes, digests: Sequence[bytes], through: int) -> set[bytes]:
+        """Those whose erasure had been deferred by then, whether or not it has begun since."""
+        query = "SELECT digest FROM carray(?2) CROSS JOIN deferrals NOT INDEXED ON tenant = ?1 AND digest = value"
+        return {
+            each for (each,) in self._db.execute(f"{query} WHERE position <= ?3", (tenant, _array(digests), through))
+        }
+
     def is_deferring(self, reference: str, tenant: bytes | None, through: int) -> bool:
         query = f"SELECT 1 FROM deferrals WHERE reference = ?1 AND (?2 IS NULL OR tenant = ?2) AND {_WAS_PENDING}"
         return bool(self._db.execute(f"{query} LIMIT 1", (reference, tenant, through)).get)

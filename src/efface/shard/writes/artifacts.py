@@ -157,15 +157,30 @@ async def _with_current_parents(primary: Primary, call: calls.WriteArtifacts) ->
 
 def _would_show_erased_address(slice_: Slice, draft: calls.ArtifactDraft) -> bool:
     """Every hit shows the id. An artifact that the erasure has left shows it already, and may be replaced."""
-    catalog, context = slice_.catalog, slice_.context
-    if draft.meta and slice_.holds_erased_address("", draft.meta):
+    catalog = slice_.catalog
+
+    def barred(id_: str, meta: bytes = b"") -> set[bytes]:
+        people = slice_.unmentionable(slice_.traces.contacts(id_, meta))
+        return {person for person in people if not _is_hers(slice_, draft, person)}
+
+    if draft.meta and barred("", draft.meta):
         return True
     if own := catalog.heads.get(draft.key):
-        return catalog.is_dead(own) and slice_.holds_erased_address(draft.id)
-    if not slice_.holds_erased_address(draft.id):
+        return catalog.is_dead(own) and bool(barred(draft.id))
+    if not (people := barred(draft.id)):
         return False
     parts = slice_.traces.parts_of_longer(draft.id, lambda subject: bool(catalog.heads.covered(subject, False)))
-    return not context.door.logged.among(slice_.traces.contacts(draft.id), context.state.position) <= parts
+    return not people <= parts
+
+
+def _is_hers(slice_: Slice, draft: calls.ArtifactDraft, person: bytes) -> bool:
+    """Whether her deferred erasure will reach the post, as it does the summary of a held record."""
+    catalog = slice_.catalog
+    records = catalog.heads.covered(person, False)
+    if person in draft.subjects or not set(draft.records).isdisjoint(records):
+        return True
+    numbers, parents = catalog.living(records)[1], {key for key, _ in draft.artifacts}
+    return bool(parents) and not parents.isdisjoint(catalog.lineage.reached(numbers[numbers != 0]))
 
 
 def _refusal(slice_: Slice, draft: calls.ArtifactDraft, remote: RemoteParents) -> WriteStatus | None:

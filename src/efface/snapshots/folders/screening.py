@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Mapping
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -49,7 +50,7 @@ class MergedSlice:
         return self._posts.get(artifact, 0) > self._catalog.heads[artifact].seqno
 
     def names_erased_person(self, head: Head, body: Body) -> bool:
-        return self.namesakes.include_any(head, body, self._door.erased_people)
+        return self.namesakes.include_any(head, body, partial(self._door.unmentionable, self.tenant))
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         return self._door.redacted(self.tenant, self._catalog.heads, numbers)
