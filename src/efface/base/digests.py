@@ -13,7 +13,7 @@ SENDER_DIGEST_BYTES = 4
 PREFIX_BYTES = 8  # that all item keys of one record share. They choose its shard, and are a scan's cursor
 
 Named = Literal[
-    "subject", "record", "artifact", "everything", "redaction", "field", "alias", "dotted", "request", "hold"
+    "subject", "record", "artifact", "everything", "redaction", "field", "alias", "dotted", "near", "request", "hold"
 ]
 
 

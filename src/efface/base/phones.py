@@ -50,7 +50,7 @@ class Number(NamedTuple):
 
 def number_of(text: str) -> Number | None:
     """The long number that an id in lower case is."""
-    found = _AS_ID.fullmatch(_AS_FLOAT.sub(r"\1", _in_ascii(text)))
+    found = _AS_ID.fullmatch(_AS_FLOAT.sub(r"\1", in_ascii(text)))
     if not found or _OTHER_NUMBER.fullmatch(found["number"]):
         return None
     digits = found["number"].translate(_NO_SIGNS)
@@ -90,7 +90,7 @@ def count_numbers(text: str) -> int:
     The short numbers count too, since they must all be read to find a long one among them.
     """
     if not text.isascii() and _FOREIGN_DIGIT.search(text):
-        text = _in_ascii(text)
+        text = in_ascii(text)
     if "&" in text or "\\" in text:
         text = text.replace("&nbsp;", "").replace("\\u00a0", "")
     if b"0" not in (shape := _shape(text)):
@@ -111,7 +111,7 @@ def numbers_in(text: str) -> set[str]:
     Spaces part numbers as well as their digits, so every likely reading is given.
     """
     found: set[str] = set()
-    for run in _IN_TEXT.findall(_in_ascii(text)):
+    for run in _IN_TEXT.findall(in_ascii(text)):
         for part in _OTHER_NUMBER.sub("|", run).split("|") if len(run) >= LEAST_DIGITS else ():
             for digits in _readings(part):
                 found.update(_keys(digits))
@@ -123,7 +123,7 @@ def may_hold_number(text: str, key: str) -> bool:
 
     Zeros are left out, since a reading may drop one from the middle.
     """
-    return key.replace("0", "").encode() in _in_ascii(text).encode(errors="ignore").translate(None, _BUT_ONE_TO_NINE)
+    return key.replace("0", "").encode() in in_ascii(text).encode(errors="ignore").translate(None, _BUT_ONE_TO_NINE)
 
 
 def _readings(run: str) -> set[str]:
@@ -147,7 +147,7 @@ def _keys(digits: str) -> Iterator[str]:
         yield bare[1:]
 
 
-def _in_ascii(text: str) -> str:
+def in_ascii(text: str) -> str:
     """Its digits, dashes and spaces."""
     if text.isascii():
         return text

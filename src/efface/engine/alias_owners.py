@@ -1,8 +1,14 @@
 """Whose each alias is in one slice (base/aliases.py). The catalog keeps it in step with its markers."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
+from efface.base.aliases import AliasDigests
 from efface.base.digests import unpack
+
+
+def _indexed(stored: bytes) -> Iterator[bytes]:
+    aliases = AliasDigests.decode(stored)
+    return unpack(aliases.exact + aliases.near)
 
 
 class AliasOwners:
@@ -18,7 +24,7 @@ class AliasOwners:
 
     def add(self, key: bytes, aliases: bytes) -> None:
         """They are distinct, and it has none of them yet."""
-        for alias in unpack(aliases):
+        for alias in _indexed(aliases):
             owners = self._owners.setdefault(alias, key)
             if isinstance(owners, dict):
                 owners[key] = None
@@ -26,7 +32,7 @@ class AliasOwners:
                 self._owners[alias] = {owners: None, key: None}
 
     def remove(self, key: bytes, aliases: bytes) -> None:
-        for alias in unpack(aliases):
+        for alias in _indexed(aliases):
             owners = self._owners[alias]
             if isinstance(owners, dict) and len(owners) > 1:
                 del owners[key]

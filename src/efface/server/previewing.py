@@ -1,7 +1,7 @@
 """What an erasure would reach, and what it would leave."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from typing import Any, TypeVar
 
@@ -9,9 +9,10 @@ from msgspec import UNSET
 
 from efface.api import schemas as s
 from efface.api.limits import LEFT_LISTED
-from efface.base.aliases import alias_digest
+from efface.base.aliases import AliasDigests, alias_digest
 from efface.base.digests import DIGEST_BYTES, Named
 from efface.base.errors import Refused, Unavailable
+from efface.base.hidden_records import hidden_key
 from efface.base.near import sought_forms, sought_in_text
 from efface.base.net.rpc import Address, Call
 from efface.base.read_index import ReadIndex
@@ -24,6 +25,7 @@ from efface.server.front import Front
 from efface.server.other_subjects import count_other_subjects
 from efface.shard import calls
 from efface.shard.listed import ListedSize
+from efface.shard.near import ReadAliases
 from efface.shard.routing import across_moves
 
 T = TypeVar("T")
@@ -43,6 +45,7 @@ class Previewing(Front):
             for target in targets:
                 self.names.check_asked(key, target.subject, f"`targets[{len(questions)}].subject`")
                 questions.append(self._question(key, target))
+        await self._add_aliases(at, key, questions)
         reaches = await self.survey(at, key, questions, lists=grant.has_any(("erase",)))
         held = await self.held_by(key, [question.target for question in questions])
         for question, reach in zip(questions, reaches.results, strict=True) if held else ():
@@ -67,13 +70,38 @@ class Previewing(Front):
         return found
 
     def _question(self, tenant: bytes, target: s.Target) -> calls.Question:
+        question = self._near_question(tenant, target)
+        if target.subject:
+            question.address = self.sought(tenant, target.subject)
+            question.sought = self.names.spelling(tenant, sought) if (sought := sought_in_text(target.subject)) else ""
+        return question
+
+    def _near_question(self, tenant: bytes, target: s.Target) -> calls.Question:
         question = calls.Question(self.names.digest(tenant, target.kind, target.name))
         if target.subject:
             question.forms = sorted(sought_forms(target.subject))
             question.alias = alias_digest(self.digests, tenant, target.subject)
-            question.address = self.sought(tenant, target.subject)
-            question.sought = self.names.spelling(tenant, sought) if (sought := sought_in_text(target.subject)) else ""
         return question
+
+    async def _add_aliases(self, at: ReadIndex, key: bytes, questions: list[calls.Question]) -> None:
+        aliases = await self.aliases_of(at, key, [question.target for question in questions])
+        for question in questions if aliases else ():
+            question.as_subjects = aliases.get(question.target, AliasDigests()).as_subjects
+
+    async def aliases_of(self, at: ReadIndex, key: bytes, subjects: list[bytes]) -> dict[bytes, AliasDigests]:
+        """Of those who have any. Only the shards that own their hidden records are asked."""
+        if not (subjects and key in self.state.aliased_at and self.state.version >= 8 and (known := self.living(key))):
+            return {}
+
+        def ask() -> Awaitable[list[dict[bytes, bytes]]]:
+            shards = sorted({known.shard_of(hidden_key(subject)) for subject in subjects})
+            return self._ask_each(at, shards, ReadAliases, key, b"".join(subjects))
+
+        found = dict[bytes, AliasDigests]()
+        for answer in await across_moves(self.follower, known, ask):
+            async for some in paced(answer.items(), TARGETS_A_STEP):
+                found |= {subject: AliasDigests.decode(stored) for subject, stored in some}
+        return found
 
     def sought(self, tenant: bytes, subject: str) -> bytes:
         """The digest by which mentions of a subject are found. It is empty unless that is an address or a number."""
@@ -82,10 +110,8 @@ class Previewing(Front):
     async def near(self, tenant: str, request: s.Preview, at: ReadIndex) -> s.NearIds:
         key, questions = self.tenant_key(tenant), list[calls.Question]()
         async for targets in paced(request.targets, TARGETS_A_STEP):
-            for target in targets:
-                forms = sorted(sought_forms(target.subject)) if target.subject else []
-                alias = alias_digest(self.digests, key, target.subject) if target.subject else b""
-                questions.append(calls.Question(self.names.digest(key, target.kind, target.name), forms, alias=alias))
+            questions += (self._near_question(key, target) for target in targets)
+        await self._add_aliases(at, key, questions)
         known, found = self.living(key), list[list[str]]()
         by_shard = await self._ask_all(at, known, calls.ListNear, key, questions) if known else []
         async for places in paced(range(len(questions)), TARGETS_A_STEP):

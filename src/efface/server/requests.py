@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import chain
 from typing import TypeVar, get_args
 
 import msgspec
@@ -10,10 +11,11 @@ import msgspec
 from efface.api import limits
 from efface.api import requests as r
 from efface.api import schemas as s
-from efface.base.aliases import contact_in, stored_digests
+from efface.base.aliases import AliasDigests, contact_in
 from efface.base.digests import unpack
 from efface.base.errors import Refused, Unavailable
 from efface.base.hidden_records import hidden_key
+from efface.base.near import sought_forms
 from efface.base.net.rpc import Call
 from efface.base.read_index import ReadIndex
 from efface.base.references import ReferenceText
@@ -29,6 +31,7 @@ from efface.server.front import not_found
 from efface.server.naming import several_people
 from efface.server.noting import WRITE_WAIT_S
 from efface.server.previewing import TARGETS_A_STEP
+from efface.shard.calls import ListNear, Question
 from efface.shard.matching import CountRecordsOf, Found, MatchSubjects
 from efface.shard.routing import MOVED_S, ask_primary
 from efface.shard.writes.aliases import SetAliases
@@ -38,6 +41,7 @@ T = TypeVar("T")
 ANSWER_S, HEDGE_S = 5.0, 0.5  # besides the time for its looks, which must not pass for a replica's silence
 TENANT_S, LOOK_S = 30e-6, 10e-6  # for each tenant, and for each id in it. A busy core takes half of that
 NAMES_A_STEP = 32
+TENANTS_AT_ONCE = 16
 
 
 @dataclass
@@ -47,6 +51,7 @@ class _Matched:
     near: set[bytes] = field(default_factory=set)
     erased: dict[bytes, tuple[bytes, str]] = field(default_factory=dict)  # as in `matching.Matched`
     dotless: dict[bytes, int] = field(default_factory=dict)  # by subject, the requested id that may be her capitals
+    aliases: dict[bytes, AliasDigests] = field(default_factory=dict)  # by subject
 
     def add(self, tenant: bytes, found: Found) -> None:
         for digest, name in found.subjects.items():
@@ -79,7 +84,7 @@ class Requests(Erasing):
         self.names.spelling(key := self.tenant_key(tenant), request.subject)  # it may refuse
         known = await self.ensure_tenant(key, self.sealer.seal_name(tenant), 0)
         subject, name = self.names.digest(key, "subject", request.subject), self.names.spelling(key, request.subject)
-        aliases = stored_digests(self.digests, key, request.aliases)
+        aliases = AliasDigests.of(self.digests, key, self.names.match(key), request.aliases).encode()
         if aliases and not known.gone:
             if key not in self.state.aliased_at:
                 await self.follower.propose(c.UsesAliases(key))
@@ -210,7 +215,24 @@ class Requests(Erasing):
         if matched.count > limits.REQUEST_MATCHES:
             raise _too_many()
         matched.check_capitals()
+        async for aliased in paced(filter(self.state.aliased_at.__contains__, matched.subjects), TENANTS_AT_ONCE):
+            if None in await attempt_all_for_client(self._look_around(at, key, matched) for key in aliased):
+                raise Unavailable("a shard cannot say now who else may be the same person, so nothing was logged")
         matched.near.difference_update(*matched.subjects.values())
+        return matched
+
+    async def _look_around(self, at: ReadIndex, key: bytes, matched: _Matched) -> _Matched:
+        """Adds as near whoever is spelled almost like a match, is filed under one of her aliases, or shares one."""
+        matched.aliases |= await self.aliases_of(at, key, list(matched.subjects[key]))
+        questions = list[Question]()
+        async for some in paced(matched.subjects[key].items(), NAMES_A_STEP):
+            for digest, name in some:
+                hers, forms = matched.aliases.get(digest, AliasDigests()), sorted(sought_forms(name)) if name else []
+                questions.append(Question(digest, forms, alias=hers.exact, as_subjects=hers.as_subjects))
+        known = self.living(key)
+        for answer in await self._ask_all(at, known, ListNear, key, questions) if known else ():
+            async for names in paced(chain.from_iterable(answer), TARGETS_A_STEP):
+                matched.near.update(self.digests.of(key, "subject", name) for name in names)
         return matched
 
     def _by_shard(self, keys: Iterable[bytes]) -> dict[int, list[bytes]]:

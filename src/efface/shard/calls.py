@@ -309,7 +309,8 @@ class Question(Struct, array_like=True):
     forms: list[str] = []  # its near forms
     address: bytes = b""  # the digest of the address or number to look for in other items
     sought: str = ""  # what that is the digest of, if the asker knows
-    alias: Annotated[bytes, since(7, is_hint=True)] = b""  # its digest as an alias, whose owners count as near
+    alias: Annotated[bytes, since(7, is_hint=True)] = b""  # digests of aliases, whose owners count as near
+    as_subjects: Annotated[bytes, since(8)] = b""  # the target's own aliases (base/aliases.py). Such subjects are near
 
 
 class Reached(Struct, array_like=True):

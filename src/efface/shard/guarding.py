@@ -26,7 +26,7 @@ from efface.engine.view import View
 from efface.shard import calls
 from efface.shard.holding import Guards, Holding, is_lost
 from efface.shard.matching import living_rows
-from efface.shard.previews import alias_owners
+from efface.shard.near import alias_owners
 from efface.shard.replication.primary import Primary
 
 DIGESTS_A_STEP = 1024

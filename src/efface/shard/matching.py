@@ -20,7 +20,7 @@ from efface.engine.traces import near_tag
 from efface.engine.view import View
 from efface.gate.gate import carried
 from efface.shard import calls
-from efface.shard.previews import alias_owners, near_ids
+from efface.shard.near import alias_owners, near_aliases, near_ids
 from efface.shard.replica import Replica
 from efface.shard.routing import owners_of
 
@@ -66,7 +66,7 @@ class _Sought:
     def __init__(self, name: str) -> None:
         self.by_match = {"exact": name, "email": fold(name)}
         self.has_capital_i = bool(parts_between_capital_is(name))
-        self.alias, self.forms = aliases.spelling(name), sorted(sought_forms(name))
+        self.aliases, self.forms = aliases.spellings(name), sorted(sought_forms(name))
         whole, shorter, _ = forms_of(name)
         self.untagged = sorted({*whole, *shorter})  # a near id has a tag unless it is one of these
 
@@ -118,13 +118,8 @@ async def _look(
             found.subjects[digest] = name
         elif state.tenants[view.tenant].erased_at:
             unmatched[digest] = view.tenant, name
-        if (index := view.catalog.alias_owners) and index.of(alias := digest_of(view.tenant, "alias", one.alias)):
-            named = dict(islice(alias_owners(view, alias), REQUEST_MATCHES + 1))
-            found.owners[place], found.subjects = list(named), named | found.subjects
-        if index and one.has_capital_i:
-            dotted = aliases.dotted_digest(view.context.env.digests, view.tenant, one.alias)
-            if owners := [owner for owner, _ in islice(alias_owners(view, dotted), REQUEST_MATCHES)]:
-                found.dotless[place] = owners
+        if view.catalog.alias_owners:
+            _look_at_aliases(view, one, place, found)
         others = one.untagged if one.untagged != [name] else ()
         if has_near or (others and any(heads.knows(digest_of(view.tenant, "subject", form)) for form in others)):
             near = await near_ids(view, calls.Question(digest, one.forms), {})
@@ -133,6 +128,18 @@ async def _look(
                 if may_be_capitals_of(one.by_match["exact"], each):
                     found.dotless.setdefault(place, []).append(digest_of(view.tenant, "subject", each))
     return found
+
+
+def _look_at_aliases(view: View, one: _Sought, place: int, found: Found) -> None:
+    def owners(stored: list[bytes]) -> dict[bytes, str]:
+        return dict(pair for alias in stored for pair in islice(alias_owners(view, alias), REQUEST_MATCHES + 1))
+
+    digests = view.context.env.digests
+    if named := owners([digests.of(view.tenant, "alias", spelling) for spelling in one.aliases]):
+        found.owners[place], found.subjects = list(named), named | found.subjects
+    found.near += owners(near_aliases(view, one.forms))
+    if one.has_capital_i and (dotless := owners([aliases.dotted_digest(digests, view.tenant, one.aliases[0])])):
+        found.dotless[place] = list(dotless)
 
 
 def _is_namesake(view: View, subject: bytes) -> bool:

@@ -1,40 +1,25 @@
 """What erasing some targets would take from a slice, and what it would leave there that looks like theirs."""
 
 import heapq
-from collections.abc import AsyncIterator, Iterable, Iterator
-from functools import partial
-from itertools import islice
+from collections.abc import AsyncIterator, Iterable
 
 from msgspec.structs import replace
 
-from efface.api.limits import LEFT_LISTED
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.hidden_records import is_hidden
 from efface.base.items import Head, Kind
-from efface.base.near import near_forms
 from efface.base.tasks import paced, paced_by
 from efface.engine.traces import UNPARSED, Traces, mention_tag, name_tag, subject_tag
 from efface.engine.view import View
 from efface.shard import calls
 from efface.shard.forecast import Lost, lost_with
 from efface.shard.listed import ListedSize
+from efface.shard.near import CROWD_BYTES, READS_A_STEP, Crowds, near_ids, own_or_deleted, own_record
 from efface.shard.spread.deletions import OtherShards
 
 TARGETS_A_STEP = 8
 HEADS_A_STEP = 1024
-READS_A_STEP = 32
-CROWD_BYTES = 32 * DIGEST_BYTES  # a record with more subjects is gone through once, however many targets it has
 _A_PLACE_BYTES = 5  # of a group, on the wire
-
-
-def _own_or_deleted(view: View, key: bytes) -> Head | None:
-    """The head of a record or marker that this shard answers for, unless an erasure has reached it."""
-    head, tenant = view.catalog.alive(key), view.context.state.tenants[view.tenant]
-    return head if head and head.kind is Kind.RECORD and tenant.shard_of(key) == view.shard else None
-
-
-def _own_record(view: View, key: bytes) -> bool:
-    return (head := _own_or_deleted(view, key)) is not None and not head.deleted
 
 
 async def _reach(view: View, target: bytes, lost: set[bytes]) -> AsyncIterator[tuple[list[Head], list[bytes]]]:
@@ -94,15 +79,6 @@ async def matched(view: View, call: calls.Matched) -> list[bool | None]:
     async for targets in paced(call.targets, HEADS_A_STEP):
         found += map(matches, view.current_keys(targets))
     return found
-
-
-async def list_near(view: View, call: calls.ListNear) -> list[list[str]]:
-    near, crowds, size = list[list[str]](), dict[bytes, dict[str, list[str]]](), ListedSize()
-    async for some in paced(call.questions, 8 * TARGETS_A_STEP):
-        for question in some:
-            near.append(await near_ids(view, question, crowds))
-            size.add_ids(near[-1])
-    return near
 
 
 def nothing_previewed(call: calls.Preview) -> calls.Previewed:
@@ -217,7 +193,7 @@ async def _whole(view: View, counted: set[bytes]) -> tuple[calls.Reached, set[by
     artifacts -= counted
     whole = calls.Reached(records, chunks, len(artifacts), lost=len(artifacts))
     async for keys in paced(list(catalog.markers), HEADS_A_STEP):
-        whole.deleted += sum(not is_hidden(head) for key in keys if (head := _own_or_deleted(view, key)))
+        whole.deleted += sum(not is_hidden(head) for key in keys if (head := own_or_deleted(view, key)))
     return whole, artifacts
 
 
@@ -229,7 +205,7 @@ async def _add_what_stays(
     returning = await _named_until_rebuilt(view) if any(question.address for question in call.questions) else {}
     mentioning: set[bytes] = set()
     naming: set[bytes] = set()
-    crowds: dict[bytes, dict[str, list[str]]] = {}
+    crowds = Crowds()
     unread: list[tuple[list[str], list[bytes]]] = []  # the lists of ids, and the keys for each
     async for some in paced(list(zip(call.questions, each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:
@@ -242,7 +218,7 @@ async def _add_what_stays(
             if not question.forms:  # after an erasure, nobody can ask for its near ids
                 candidates += view.tagged(subject_tag(address)) + view.tagged(address)
             async for keys in paced(candidates, HEADS_A_STEP):
-                staying.update(key for key in keys if key not in tally.records and _own_record(view, key))
+                staying.update(key for key in keys if key not in tally.records and own_record(view, key))
                 named.update(key for key in keys if key in view.catalog.artifact_keys and key not in tally.artifacts)
             named -= tally.counted
             mentioning |= staying
@@ -273,55 +249,9 @@ async def _parse_the_rest(view: View, asked: dict[bytes, str]) -> dict[bytes, li
     """By address, the items that mention it among too many others to have been tagged."""
     found: dict[bytes, list[bytes]] = {}
     async for [key] in paced(view.tagged(UNPARSED) if asked else (), 1):
-        is_own = key in view.catalog.artifact_keys or _own_record(view, key)
+        is_own = key in view.catalog.artifact_keys or own_record(view, key)
         for address in await view.mentioned_in(key, asked) if is_own else ():
             found.setdefault(address, []).append(key)
-    return found
-
-
-async def near_ids(view: View, question: calls.Question, crowds: dict[bytes, dict[str, list[str]]]) -> list[str]:
-    """`crowds` keeps, for each record with many subjects, those by their near forms."""
-
-    def digest(subject: str) -> bytes:
-        return view.context.env.digests.of(view.tenant, "subject", subject)
-
-    owners = islice(alias_owners(view, question.alias), LEFT_LISTED)
-    near, seen = [name for _, name in owners if name], {question.target}
-    for form in question.forms:
-        if digest(form) != question.target and any(
-            _own_or_deleted(view, key) for key in view.catalog.heads.covered(digest(form), False)
-        ):
-            near.append(form)
-        heads = filter(None, (_own_or_deleted(view, key) for key in view.tagged_near(form)))
-        async for some in paced_by(heads, 4 * READS_A_STEP, lambda head: 1 + len(head.subjects) // CROWD_BYTES):
-            for head in some:
-                if len(head.subjects) > CROWD_BYTES:
-                    if head.key not in crowds:
-                        crowds[head.key] = _by_near_form(view, head.key)
-                    near += crowds[head.key].get(form, ())
-                elif not seen.issuperset(unpack(head.subjects)):  # or earlier records had all its subjects
-                    seen.update(unpack(head.subjects))
-                    by_form = _by_near_form(view, head.key)
-                    near += [name for each in question.forms for name in by_form.get(each, ())]
-    return [name for name in dict.fromkeys(near) if digest(name) != question.target]
-
-
-def alias_owners(view: View, alias: bytes) -> Iterator[tuple[bytes, str]]:
-    """The digest and id of each, for use in this step. A loss may have left her id only in her records, or nowhere."""
-    catalog, digest_of = view.catalog, partial(view.context.env.digests.of, view.tenant, "subject")
-    for head in map(partial(_own_or_deleted, view), catalog.alias_owners.of(alias) if catalog.alias_owners else ()):
-        if head and not (names := view.get_subjects(head.key)):
-            hers = (key for key in catalog.heads.covered(head.subjects, False)[:READS_A_STEP] if _own_record(view, key))
-            names = [name for key in islice(hers, 1) for name in view.get_subjects(key)]
-        if head:
-            yield head.subjects, next((name for name in names if digest_of(name) == head.subjects), "")
-
-
-def _by_near_form(view: View, record: bytes) -> dict[str, list[str]]:
-    found: dict[str, list[str]] = {}
-    for name in view.get_subjects(record):
-        for form in near_forms(name):
-            found.setdefault(form, []).append(name)
     return found
 
 

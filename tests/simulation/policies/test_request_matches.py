@@ -93,3 +93,67 @@ async def test_folders_from_both_sides_of_a_give_up_keep_her_last_aliases(shop, 
     assert await shop.found("text") == ["hers", "later", "lost"]
     await shop.erase("u1")
     assert await shop.found("text") == []
+
+
+NUMBER = "+44 20 7946 0958"
+
+
+async def near_of(shop, subject):
+    """As a preview lists them, and as a plain erasure asks for them."""
+    targets = s.Preview([s.Target(subject=subject)])
+    [reach], [near] = (await shop.ask("preview", targets)).results, (await shop.ask("near", targets)).near
+    assert reach.near == near
+    return near
+
+
+@pytest.mark.parametrize(
+    "layout",
+    [NUMBER.replace(" ", "\u00a0"), f"\u202a{NUMBER}\u202c", "+44 20\u20117946\u20110958", "(+44) 20 7946 0958"],
+)
+@simulated(nodes=1)
+async def test_an_international_number_goes_by_its_digits_in_any_layout(shop, layout):
+    await alias(shop, "u1", layout)
+    await alias(shop.other("other"), "u2", NUMBER)
+    for asked in layout, "+442079460958":
+        assert await matches(shop, asked) == [("other", "u2"), ("tenant", "u1")]
+
+
+@pytest.mark.parametrize(
+    ("asked", "stored"),
+    [
+        (ADA, "ada+shop@example.org"),
+        ("ada+shop@example.org", ADA),
+        (ADA, f"mailto:{ADA}"),
+        ("ada@m\u00fcnchen.de", "ada@xn--mnchen-3ya.de"),
+        (NUMBER, "+44 (0)20 7946 0958"),
+        (NUMBER, "020 7946 0958"),
+    ],
+)
+@anywhere
+@simulated(shards=2)
+async def test_the_owner_of_an_alias_that_is_spelled_almost_alike_is_near(shop, is_remote, asked, stored):
+    await alias(shop, owner := await asker(shop, is_remote), stored)
+    await alias(shop, "stranger", "eve@example.org", "+33 20 7946 0958")
+    found = await dry_run(shop, asked)
+    assert (found.matches, found.near, await near_of(shop, asked)) == ([], 1, [owner])
+
+
+@simulated(nodes=1)
+async def test_an_id_that_is_spelled_almost_like_the_owner_of_the_alias_is_near(shop):
+    await shop.store(record("hers", "text", who="4417"))
+    await alias(shop, "4417.0", ADA)
+    assert (await shop.ask("create_request", erasure())).near == 1
+    assert await shop.found("text") == ["hers"]
+
+
+@anywhere
+@simulated(shards=2)
+async def test_whoever_is_filed_under_her_other_alias_or_shares_it_is_near_and_stays(shop, is_remote):
+    await alias(shop, ada := await asker(shop, is_remote), ADA, "Old@example.org", NUMBER, "crm-7", "home@example.org")
+    await alias(shop, "sister", "home@example.org")
+    filed = ["(020) 7946 0958", "crm-7", "old@example.org"]
+    await shop.store(*(record(who, "text", who=who) for who in (ada, "stranger", "sister", *filed)))
+    assert await near_of(shop, ada) == filed  # a plain erasure may take these too, so her sister is not among them
+    assert (await dry_run(shop, ada, tenants=[shop.name])).near == 4
+    assert (await shop.ask("create_request", erasure())).near == 4
+    assert await shop.found("text") == sorted([*filed, "sister", "stranger"])

@@ -4,10 +4,10 @@ import asyncio
 import random
 
 from efface.api import schemas as s
+from efface.base.near import near_forms
 from efface.base.net import wire
 from efface.base.text import caseless
 from efface.engine import traces
-from efface.shard import previews
 from tests.simulation.erasure.test_spellings import preview, subjects
 from tests.simulation.plain import Plain, record
 from tests.simulation.proof.test_reports import completed
@@ -51,7 +51,7 @@ async def test_the_subjects_of_a_shared_record_are_read_and_sent_once(clients):
 
     try:
         wire.encode = lambda message: sizes.append(len(encoded := encode(message))) or encoded
-        parsed = await calls_by_step(plain.world, ask(), lambda frame: frame.f_code is previews.near_forms.__code__)
+        parsed = await calls_by_step(plain.world, ask(), lambda frame: frame.f_code is near_forms.__code__)
     finally:
         wire.encode = encode
     assert {reach.other_subjects for reach in replies[0].results} == {replies[0].total.other_subjects} == {1000}
