@@ -155,7 +155,7 @@ async def test_an_id_matches_itself_and_its_owner_in_one_step_and_near_subjects_
     await alias(shop, "u2", "u1")
     assert await matches(shop) == [("tenant", ADA), ("tenant", "u1")]
     status = await shop.ask("create_request", erasure())
-    assert (status.near, status.records, len(status.erasures)) == (2, 0, 2)
+    assert (status.near, status.records, len(status.erasures)) == (3, 0, 2)  # the third has her id as an alias
     assert await shop.found("text") == ["capitals", "near"]
     assert await matches(shop, "u1", tenants=["tenant"]) == [("tenant", "u2")]
 
