@@ -7,6 +7,7 @@ the gate is unclaimed, has the segment's epoch, and the recorder has applied the
 `Shard` has a deposed primary's entries, a new primary or a give-up that fences and reads, checkpoints and deletion.
 `Control` has the control log's entries, a fork after a start on old disks, and the note in the snapshots' place.
 `Membership` has a mirror that joins and is dropped, and the leases that it gives.
+`TwoMirrors` has changes of the mirrors that count, beside a place that goes back and a shard that never checkpoints.
 
 Left out: several shards, which are independent; the entries' keys (recovery_records.py); moves, which close the gate as
 a claim does (recovery_records.py); the length of leases (leases.py).
@@ -22,6 +23,7 @@ DROPPED = "a new primary misses an acknowledged entry"
 FOOLED = "an old copy of the bundle passes for the latest"
 REFUSED = "a sound bundle is refused as an old copy"
 SERVED = "a lease begins after a restore's claim"
+BLOCKED = "the home and a sound mirror do not suffice to bring a lost shard back"
 
 
 class Place(NamedTuple):
@@ -52,7 +54,7 @@ def land(place, write):
 
 
 class Recording:
-    """What the three models share: the writes, and a restore that claims the home and enough mirrors, and reads."""
+    """What three models share: the writes, and a restore that claims the home and enough mirrors, and reads."""
 
     def __init__(self, places, flaw=""):
         self.count, self.flaw, self.needed = places, flaw, (places + 1) // 2
@@ -328,6 +330,73 @@ class Membership(Recording):
         return bool(s.asked) or (s.step == 4 and bool(s.acknowledged))
 
 
+class TwoMirrorsState(NamedTuple):
+    setting: str = "AB"
+    is_b_away: bool = False
+    is_b_emptied: bool = False  # it then joins again as b
+    written: str = "AB"
+    write_sets: frozenset = frozenset()  # none while settled
+    tail: tuple = ("AB", frozenset())  # the last two, as the home's tail has them
+    is_lost: bool = False  # the shard, which then makes no checkpoint
+    holders: frozenset = frozenset()  # the places that had the entry when it was acknowledged. H is the home
+    acknowledged_under: str = ""  # the setting, if it was acknowledged
+    is_covered: bool = False
+    gone_back: str = ""
+
+
+class TwoMirrors:
+    """Writes are single steps here. A reader may have no more of the log than the tail, and reads any that suffice."""
+
+    def __init__(self, flaw=""):
+        self.flaw, self.start = flaw, TwoMirrorsState()
+
+    def steps(self, s):
+        if s.setting == "AB":
+            yield from (("!the operator takes one out", s._replace(setting=left)) for left in "AB")
+        yield "!B goes away" if not s.is_b_away else "B returns", s._replace(is_b_away=not s.is_b_away)
+        yield "!B is emptied", s._replace(is_b_emptied=True)
+        yield "!the shard is lost", s._replace(is_lost=True)
+        yield "write the tail", s._replace(tail=(s.written, s.write_sets))
+        if not s.acknowledged_under and not s.is_lost:
+            for some in combinations("H" + s.written, len(s.written) // 2 + 1):
+                yield f"acknowledge by {some}", s._replace(holders=frozenset(some), acknowledged_under=s.setting)
+        if s.acknowledged_under and not s.is_lost:
+            yield "checkpoint", s._replace(is_covered=True)
+        if s.acknowledged_under == "AB" and not (s.gone_back or s.is_b_emptied):
+            yield from ((f"!{place} goes back", s._replace(gone_back=place)) for place in "HAB")
+        yield from self._change(s)
+
+    def _change(self, s):
+        wanted = s.setting.replace("B", "b") if s.is_b_emptied else s.setting
+        if s.is_b_away and self.flaw.startswith("an absent mirror is dropped"):
+            wanted = wanted.rstrip("Bb") or wanted
+        is_named = wanted in s.write_sets or (s.write_sets and self.flaw == "only the first change is named")
+        if wanted != s.written and not is_named:
+            yield "name the next set", s._replace(write_sets=s.write_sets | {s.written, wanted})
+        elif s.tail == (s.written, s.write_sets) and wanted != s.written:
+            yield "write to it", s._replace(written=wanted)
+        elif s.tail == (s.written, s.write_sets) and not s.is_lost and (s.is_covered or not s.acknowledged_under):
+            yield "settle", s._replace(write_sets=frozenset())
+
+    def _suffice(self, mirrors, written, write_sets):
+        if write_sets and self.flaw.endswith("readers need all during a change"):
+            return set(mirrors) >= set("".join(write_sets))
+        return all(set(mirrors) & set(each) for each in write_sets or [written])
+
+    def broken(self, s):
+        if s.acknowledged_under and not s.is_covered:
+            if s.gone_back and s.holders == {s.gone_back}:
+                return UNDONE
+            for mirrors in (some for count in range(4) for some in combinations("ABb", count)):
+                if self._suffice(mirrors, *s.tail) and not s.holders & {"H", *mirrors}:
+                    return UNDONE
+        is_needed = s.is_lost and s.setting == "AB"
+        return BLOCKED if is_needed and not self._suffice("A", s.written, s.write_sets) else None
+
+    def settled(self, s):
+        return s.is_lost or (s.is_covered and not s.write_sets)
+
+
 def shard(flaw, failure, places=1, **options):
     return flaw, Shard(places, flaw, **options), failure
 
@@ -369,4 +438,14 @@ check(
         ]
     ),
     ("a mirror joins and is dropped", Membership(), None),
+    *(
+        (flaw, TwoMirrors(flaw), failure)
+        for flaw, failure in [
+            ("an absent mirror is dropped", UNDONE),
+            ("an absent mirror is dropped, and readers need all during a change", BLOCKED),
+            ("readers need all during a change", BLOCKED),
+            ("only the first change is named", UNDONE),
+        ]
+    ),
+    ("two mirrors", TwoMirrors(), None),
 )

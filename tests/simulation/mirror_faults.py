@@ -56,11 +56,16 @@ async def upset_mirrors(world: World, duration_s: float) -> None:
         with contextlib.suppress(Refused):
             await world.ask("put_settings", request={"bundle_mirrors": value})
 
+    def counts_both() -> bool:
+        return len(world.etcd.state.bundle.mirrors.written) == 2
+
+    is_setting_fixed = True
     while places and world.loop.now_s < end_s:
         store, lasts_s = world.stores[place := rng.choice(places)], rng.choice((1, 4, 10))
         kind = rng.choice(("calm", "failing", "hanging", "read-only", "unmounted", "emptied", "put back", "dropped"))
         world.note(f"FAULT mirror {place}: {kind}")
-        older = dict(store.objects)
+        older, is_setting_fixed = dict(store.objects), is_setting_fixed and kind != "dropped"
+        counted_both, decided_at = counts_both(), world.etcd.state.bundle.decided_at
         if kind == "dropped":
             await attempt(set_mirrors(",".join(other for other in places if other != place)))
         with contextlib.ExitStack() as stack:
@@ -68,6 +73,8 @@ async def upset_mirrors(world: World, duration_s: float) -> None:
                 nodes = rng.sample(list(world.machines), rng.choice((1, len(world.machines))))
                 stack.enter_context(place_away(world, place, *nodes, how=kind))
             await asyncio.sleep(lasts_s)
+        if counted_both and is_setting_fixed and world.etcd.state.bundle.decided_at == decided_at:
+            assert counts_both(), f"a fault of {place} has changed the quorum"
         if kind in ("emptied", "put back"):
             store.objects = older if kind == "put back" else {}
         if kind == "dropped":

@@ -274,7 +274,7 @@ class Recovery:
             (bundle.at(self._open_store(place)) for place in sorted({*known.read.values()})), BUNDLE_S
         )
         mirrors = [mirror for mirror, gate in found.items() if gate.mirror in known.read and gate.generation >= claimed]
-        if len(mirrors) < known.reads_needed:
+        if not known.suffice(found[mirror].mirror for mirror in mirrors):
             raise Unavailable(f"a mirror of the recovery bundle does not answer ({', '.join(known.read.values())})")
         return mirrors
 

@@ -10,10 +10,11 @@ import secrets
 import struct
 import zlib
 from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 from msgspec import Struct
 
+from efface.base.versions import since
 from efface.bundle.recovery_log.gate import FOLDER
 from efface.bundle.sealing import seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
@@ -62,6 +63,7 @@ class Run(Struct, array_like=True, frozen=True, tag=1, gc=False):
     after: int  # the bundle held the log through this position already
     previous: bytes  # the link there
     entries: list[bytes]
+    is_mirrored: Annotated[bool, since(8)] = False  # then it may be the mirror, and not the bundle, that held so much
 
     @property
     def last(self) -> int:

@@ -20,14 +20,16 @@ from efface.cluster.bundling.site import Site
 from efface.cluster.control.log import Log
 from efface.cluster.recording.collector import Collector
 from efface.cluster.recording.places import Place
-from efface.cluster.recording.recorder import FENCE_S, MIRROR_FENCE_S, Recorder
+from efface.cluster.recording.recorder import FENCE_S, MIRROR_FENCE_S, Recorder, enough
 from efface.cluster.recording.writer import Outcome
+
+SECOND_PLACE_S = 0.5  # for which a reply waits for a second place, beside one mirror
 
 
 class _Recording(NamedTuple):
     last: int
     held: Outcome
-    noted: Outcome | None  # in the snapshots' place
+    noted: Outcome | None  # in a second place: the snapshots', or with mirrors any
 
     def serves(self, position: int, is_noted: bool) -> bool:
         has_failed = any(each and each.done() and each.result() for each in (self.held, self.noted))
@@ -42,6 +44,7 @@ class Holding:
         self._appender, self._recorder, self._collector = appender, recorder, collector
         self._recorded = self.noted = 0
         self._latest: _Recording | None = None
+        self._has_second_place = True  # as of the last run that has shown it
         env.net.handle(calls.AppendToBundle, self.append)
 
     @property
@@ -51,8 +54,9 @@ class Holding:
 
     @property
     def needs_note(self) -> bool:
-        """Whether the snapshots' place must know how far that is, before a reply. A mirror does as well."""
-        return bool(self._state.snapshots.marker) and not self._state.bundle.mirrors.written
+        """Whether a second place must know how far that is, before a reply. Until version 8, a mirror waives that."""
+        state = self._state
+        return bool(state.snapshots.marker) and (state.version >= 8 or not state.bundle.mirrors.written)
 
     def learn(self, held: int, is_noted: bool) -> None:
         self._recorded, self.noted = max(self._recorded, held), max(self.noted, held * is_noted)
@@ -94,11 +98,25 @@ class Holding:
     def _begin(self) -> _Recording:
         """The note is the same run, written at the same time. If only it lands, a restore takes its entries."""
         known, feed, recorder, after = self._state.bundle, self._log.feed, self._recorder, self.held
-        run = Run(known.origin, known.generation, after, feed.link(after), feed.page(after))
-        held = recorder.record(run)
+        is_mirrored = self.needs_note and len(known.mirrors.written) == 1
+        run = Run(known.origin, known.generation, after, feed.link(after), feed.page(after), is_mirrored)
+        copies = [recorder.writer(place).submit(run) for place in recorder.places.written]
+        held = enough(copies, known.mirrors.writes_needed)
         held.add_done_callback(lambda _: self.learn(0 if held.result() else run.last, False))
-        noted = recorder.writer(recorder.places.snapshots).submit(run) if self.needs_note else None
+        if not self.needs_note or known.mirrors.writes_needed > 1:
+            return _Recording(run.last, held, held if self.needs_note else None)
+        noted = recorder.writer(recorder.places.snapshots).submit(run)
+        if is_mirrored:
+            noted = asyncio.create_task(self._await_second_place(enough([*copies, noted], 2)))
         return _Recording(run.last, held, noted)
+
+    async def _await_second_place(self, twice: Outcome) -> Unavailable | None:
+        """It never fails, since one mirror must carry the cluster while the bundle and the snapshots are both away."""
+        twice.add_done_callback(lambda _: setattr(self, "_has_second_place", not twice.result()))
+        if self._has_second_place:
+            await asyncio.wait([twice], timeout=SECOND_PLACE_S)
+            self._has_second_place = twice.done() and not twice.result()
+        return None
 
     async def _shut_out_forks(self, position: int, link: bytes) -> None:
         """After a start on disks that may be old. A node that is only cut off may be recording entries that we lack."""

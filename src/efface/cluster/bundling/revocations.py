@@ -131,7 +131,7 @@ class Revocations:
                     return not known.shared
                 while True:  # the tail names a mirror before anything is written to it
                     found = await self._runs_in_mirrors(bundle, mirrors := self._mirrors())
-                    tail = await whole_tail(bundle, chain.from_iterable(found), known.generation)
+                    tail = await whole_tail(bundle, chain.from_iterable(found.values()), known.generation)
                     after = max(known.holds, self._read[1] if self._read[0] == tail.origin else 0)
                     async for page in bundle.pages(tail, after):
                         self._note(page)
@@ -141,7 +141,7 @@ class Revocations:
         except (ArchiveError, TimeoutError):
             return not known.shared
         self._home_read_at_s = began_s if tail.position >= noted else self._home_read_at_s
-        return tail.position >= noted if len(found) >= mirrors.reads_needed else not known.shared
+        return tail.position >= noted if mirrors.suffice(found) else not known.shared
 
     def _mirrors(self) -> Mirrors:
         """With the changes that this node has missed. One that seems void may follow a claim or a fork."""
@@ -150,11 +150,11 @@ class Revocations:
             if self._log.local_log.link(position) != link or position > self._log.state.position:
                 mirrors.apply(change, position)
                 if mirrors.changed_at != position:
-                    mirrors.read, mirrors.is_settled = mirrors.read | change.read, False
+                    mirrors.read, mirrors.is_settled, mirrors.write_sets = mirrors.read | change.read, False, []
         return mirrors
 
-    async def _runs_in_mirrors(self, bundle: Bundle, mirrors: Mirrors) -> list[list[Run]]:
-        """Those of each mirror that answers."""
+    async def _runs_in_mirrors(self, bundle: Bundle, mirrors: Mirrors) -> dict[str, list[Run]]:
+        """Those of each mirror that answers, by its mark."""
 
         async def runs_in(mark: str, place: str) -> list[Run] | None:
             with contextlib.suppress(TimeoutError):
@@ -166,7 +166,8 @@ class Revocations:
                     return found.runs if is_read else None
             return None
 
-        return [runs for runs in await attempt_all(starmap(runs_in, mirrors.read.items())) if runs is not None]
+        answers = await attempt_all(starmap(runs_in, mirrors.read.items()))
+        return {mark: runs for mark, runs in zip(mirrors.read, answers, strict=True) if runs is not None}
 
     async def _noted_position(self) -> int:
         """How far the snapshots' place says that the log has come. The status must not need that place."""

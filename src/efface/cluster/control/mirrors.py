@@ -3,8 +3,12 @@
 Every reader reads the home, and so many mirrors that it meets every set of places that can have taken a write.
 """
 
+from collections.abc import Iterable
+from typing import Annotated
+
 from msgspec import Struct
 
+from efface.base.versions import since
 from efface.cluster.control import commands as c
 
 
@@ -16,6 +20,8 @@ class Mirrors(Struct):
     is_settled: bool = True  # checkpoints cover all that was written before `written` last changed
     checkpointed: int = 0  # the tail holds the log through this position
     changed_at: int = 0
+    # While a change is unsettled: the marks of each `written` since it began, and of each that may come next.
+    write_sets: Annotated[list[list[str]], since(8)] = []
 
     @property
     def writes_needed(self) -> int:
@@ -23,9 +29,21 @@ class Mirrors(Struct):
         return len(self.written) // 2 + 1
 
     @property
-    def reads_needed(self) -> int:
-        """Of the mirrors."""
-        return len(self.read) - (self.writes_needed - 1 if self.is_settled else 0)
+    def sets_to_meet(self) -> list[list[str]]:
+        """A change that began in version 7 has not named its sets, so any mirror may have been the only one."""
+        if self.is_settled:
+            return [sorted(self.written)] if self.written else []
+        return self.write_sets or [[mark] for mark in self.read]
+
+    def suffice(self, marks: Iterable[str]) -> bool:
+        """Whether the home and these mirrors have every write. One mirror of a set does, be it of one or of two."""
+        return all(map(set(marks).intersection, self.sets_to_meet))
+
+    def may_write_to(self, marks: Iterable[str]) -> bool:
+        """Whether every reader is already bound to find what the home and these mirrors acknowledge."""
+        wanted = set(marks)
+        is_met = not wanted or any(map(wanted.issuperset, self.sets_to_meet))
+        return not self.is_settled and wanted <= self.read.keys() and is_met
 
     def has_joined_again(self, mark: str, as_mark: str) -> bool:
         """Whether its place is now written under a later mark. A mark begins with the change that it follows."""
@@ -36,3 +54,4 @@ class Mirrors(Struct):
         if command.changed_at == self.changed_at:
             self.written, self.read, self.is_settled = command.written, command.read, command.is_settled
             self.checkpointed, self.changed_at = command.checkpointed, position
+            self.write_sets = command.write_sets

@@ -6,6 +6,7 @@ whose recorder is slow just asks the next (routing.py).
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
+from copy import copy
 from functools import cache
 from typing import TypeVar
 
@@ -61,15 +62,15 @@ class Recorder:
 
     async def read_entries(self, call: calls.ReadEntries) -> Entries:
         await self._control.reach(call.position)
-        needed, mirrors = self._state.bundle.mirrors.reads_needed, self.places.read_mirrors
+        known, mirrors = copy(self._state.bundle.mirrors), self.places.read_mirrors
         others = asyncio.ensure_future(attempt_all(self._read(place, call, MIRROR_FENCE_S) for place in mirrors))
         try:
             home = await self._read(self.places.home, call, FENCE_S)
-            found = [entries for entries in await others if entries]
+            found = {place.mirror: its for place, its in zip(mirrors, await others, strict=True) if its}
         finally:
             others.cancel()
-        is_whole = home.is_whole and sum(entries.is_whole for entries in found) >= needed
-        return Entries(reading.merged([home, *found]).entries, is_whole)
+        is_whole = home.is_whole and known.suffice(mark for mark, its in found.items() if its.is_whole)
+        return Entries(reading.merged([home, *found.values()]).entries, is_whole)
 
     async def _read(self, place: Place, call: calls.ReadEntries, fence_s: float) -> Entries:
         """A move may have taken the segments away meanwhile, so the gate must be open afterwards too."""

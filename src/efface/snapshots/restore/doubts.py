@@ -53,11 +53,15 @@ def of_recovery_log(remains: Remains) -> str:
     given = [
         gate.mirror for mirror, gate in remains.mirrors.items() if known.read.get(gate.mirror) == mirror.store.place
     ]
-    if len(given) < known.reads_needed:
+    if not known.suffice(given):
         lacking = " and ".join(sorted({place for mark, place in known.read.items() if mark not in given}))
         return (
             f"the cluster also wrote to a mirror, which is not given as it left it, {harm}, and the old nodes may go on"
             f" there. Give {lacking} with --mirror"
+        )
+    if remains.missed_links:
+        return (
+            f"{remains.site.content.place} shows that the bundle or its mirror has gone back to an older copy, {harm}"
         )
     if not remains.recorded.is_whole and (known.read or not remains.state.snapshots.marker):  # else the note has them
         return f"a part of the recovery log is damaged, {harm}"

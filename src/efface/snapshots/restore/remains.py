@@ -47,6 +47,8 @@ class Remains:
         self.mirrors: dict[Bundle, Gate] = {}  # those that were given
         self.recorded = Runs([], True)  # what the recovery log adds to it
         self._noted_runs: list[Run] = []  # in the snapshots' place
+        self._mirrored_runs: list[Run] = []  # those there that stand in for the bundle's or a mirror's
+        self.missed_links: set[bytes] = set()  # of entries that those follow, and that the replayed log lacks
         self.heartbeat: heartbeats.LeaderHeartbeat | None = (
             None  # in the snapshots' place, as of before the bundle was read
         )
@@ -103,6 +105,8 @@ class Remains:
         """A run there shows that the bundle had come as far as its start. Its own entries may not have got there."""
         beside = self.log.at(self.site.content)
         found, self.noted = (await control_runs([beside])).runs, await beside.read(succession.POSITION)
+        self._mirrored_runs = [run for run in found if run.is_mirrored]
+        found = [run for run in found if not run.is_mirrored]
         notes = [*([self.noted] if self.noted else []), *(Tail(run.origin, run.generation, run.after) for run in found)]
         self.noted = max(notes, key=lambda note: (note.generation, note.position), default=None)
         self._noted_runs = [run for run in found if self.noted and run.generation == self.noted.generation]
@@ -114,7 +118,7 @@ class Remains:
 
     @property
     def _runs(self) -> list[Run]:
-        return runs.counting(self.tail, self.recorded.runs) if self.tail else []
+        return runs.counting(self.tail, [*self.recorded.runs, *self._mirrored_runs]) if self.tail else []
 
     @property
     def whole_tail(self) -> Tail:
@@ -142,7 +146,9 @@ class Remains:
             others = [*others, earlier := LocalLog(apsw.Connection(""))]
             for part in parts:
                 earlier.append([(c.decode(raw), raw) for raw in await read_log_part(self.site.bundle, part)])
-        recorded = self._runs if self.tail else self.recorded.runs  # a mirror may have outlasted the bundle
+        recorded = (
+            self._runs if self.tail else [*self.recorded.runs, *self._mirrored_runs]
+        )  # they may outlast the bundle
         strays = await runs.strays(self._holder, whole := self.whole_tail, recorded)
 
         def noted_after(position: int, link: bytes) -> list[bytes]:
@@ -153,13 +159,16 @@ class Remains:
             yield page
 
     async def replay(self, pages: Pages, keep: Callable[[list[bytes]], object] | None = None) -> None:
-        state, last = ClusterState(), b""
+        state, last, whole = ClusterState(), b"", self.whole_tail
+        missed = {run.previous for run in runs.counting(whole, self._mirrored_runs) if run.after > whole.position}
         async for page in pages:
             if keep:
                 keep(page)
             for last in page:
                 entry = c.decode(last)
                 state.position = entry.position
+                if missed:
+                    missed.discard(c.link_of(last))
                 for command in entry.commands:
                     state.apply(command)
                     if isinstance(command, c.MoveArchive | c.AdvanceArchiveMove | c.Restored):
@@ -170,7 +179,7 @@ class Remains:
                 self.is_of_first_releases = entry.format == 1
                 if self.is_of_first_releases:
                     self.unlogged_through = state.snapshots.taken
-        self.state, self.last_entry = state, last
+        self.state, self.last_entry, self.missed_links = state, last, missed
 
     async def require_current(self) -> None:
         """Of the log that was replayed: neither place may show that the cluster went on without this bundle."""

@@ -1,10 +1,11 @@
 """Commands about the recovery bundle, and facts that are logged so that a restore keeps them."""
 
-from typing import ClassVar, NamedTuple
+from typing import Annotated, ClassVar, NamedTuple
 
 from msgspec import field
 
 from efface.base.config.settings import Member
+from efface.base.versions import since
 from efface.cluster.control.commands.base import Base
 
 
@@ -63,6 +64,7 @@ class SetMirrors(Base):
     read: dict[str, str]
     is_settled: bool
     checkpointed: int
+    write_sets: Annotated[list[list[str]], since(8)] = field(default_factory=list)
 
 
 class EntryKey(Base):
