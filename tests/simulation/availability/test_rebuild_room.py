@@ -21,14 +21,15 @@ async def rebuild_with_little_room(shop, tenants=1):
 @pytest.mark.parametrize("tenants", [1, 20])
 @simulated()
 async def test_a_rebuild_fails_and_fills_no_disk_if_a_replica_does_not_fit_twice(shop, tenants):
-    def has_ended():
+    async def has_ended():
         assert room_on(disk).spare_bytes > 1_000_000
-        return not shop.world.etcd.state.snapshots.rebuilding
+        found = await shop.ask("get_operation", id=operation)
+        return found.state != "running" and found
 
     operation, disk = await rebuild_with_little_room(shop, tenants)
     await shop.certificate(await shop.other("t0").erase(record="r0"))
-    assert await within(200, has_ended, 0.05)
-    ended = await shop.ask("get_operation", id=operation)
+    ended = await within(200, has_ended, 0.05)
+    assert not shop.world.etcd.state.snapshots.rebuilding
     assert ended.state == "failed" and "the disk of n2 needs" in ended.detail
     assert await shop.other("t0").is_stored(record("new", "text"))
 
