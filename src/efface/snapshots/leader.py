@@ -14,6 +14,7 @@ from efface.base.ages import Age
 from efface.base.duties import keep_up
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, caller
+from efface.base.single_flight import SingleFlight
 from efface.base.tasks import attempt, every, now_s, together
 from efface.bundle.envelopes import public_key_of
 from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver, Unfit, fetch
@@ -91,6 +92,7 @@ class SnapshotLeader:
         self._failing_s = 0.0
         self._first_failed: tuple[object, float] = None, 0.0  # at which work, and when; it outlasts a turn as leader
         self._reported_s = self._searched_s = float("-inf")
+        self._fetching = SingleFlight[str, bytes]()  # every shard's primary may ask for the key at once
         self._env.net.handle(GetWriteBackupKey, self._write_backup_key)
         self._env.net.handle(GetWriteBackupSecrets, self._write_backup_secrets)
 
@@ -385,7 +387,10 @@ class SnapshotLeader:
         return [secret_from(secret), *former]
 
     async def _secret(self) -> bytes:
-        name, config = self._snapshots.secret, self._env.config
+        return await self._fetching.run(name := self._snapshots.secret, lambda: self._fetch_secret(name))
+
+    async def _fetch_secret(self, name: str) -> bytes:
+        config = self._env.config
         if config.settings.encrypt:
             try:
                 secret = await self._vault.key(name)

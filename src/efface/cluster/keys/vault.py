@@ -8,12 +8,15 @@ then carried, and the new dealing takes its place at once.
 import asyncio
 import os
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from functools import partial
+from typing import NamedTuple
 
 from Crypto.Protocol.SecretSharing import Shamir
 from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
+from efface.base.single_flight import SingleFlight
 from efface.base.tasks import attempt, attempt_all, every, now_s
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
@@ -24,6 +27,7 @@ from efface.cluster.keys.keeper import FORMAT, KEEPER_S, GetShare, KeepShare, Mi
 KEY_BYTES = 32
 LOOK_S = 0.5
 TURN_S = 3.0  # how long a dealing is left to the node whose turn it is
+LONGEST_TURN_S = 24.0  # the turn doubles with each dealing that is given up, or on a slow log none would end
 SHUN_S = 10.0  # how long a keeper that answers, and yet could not keep its share, counts as absent
 _BLOCK = 16
 
@@ -44,6 +48,14 @@ def combine(shares: Sequence[Share], index: int = 0) -> bytes:
     )
 
 
+class _Turn(NamedTuple):
+    """Of the node that has opened the dealing at this position."""
+
+    position: int
+    length_s: float
+    ends_s: float
+
+
 class Vault:
     def __init__(self, follower: StateFollower, leads: Callable[[], bool]) -> None:
         self._follower, self._env, self._state, self._leads = follower, follower.env, follower.state, leads
@@ -52,17 +64,21 @@ class Vault:
         self._shunned_until_s: dict[str, float] = {}
         self._opened: dict[str, int] = {}  # the position of this node's latest dealing of each secret
         self._due_s: dict[tuple[str, int], float] = {}  # since when each has needed a dealing to follow that position
+        self._turns: dict[str, _Turn] = {}  # by secret, while it has an open dealing
+        self._opening, self._adopting = SingleFlight[str, bytes](), SingleFlight[str, None]()
 
     async def run(self) -> None:
         await every(LOOK_S, self._mend)
 
     async def key(self, name: str) -> bytes:
         """The key of this name, made if there is none. It is returned only once a dealing of it is living."""
-        if name not in self._own:
-            if name not in self._state.dealings:
-                await self.adopt(name, os.urandom(KEY_BYTES))
-            self._own[name] = await self.open(name)
-        return self._own[name]
+        return self._own.get(name) or await self._opening.run(name, partial(self._make_or_open, name))
+
+    async def _make_or_open(self, name: str) -> bytes:
+        if name not in self._state.dealings:
+            await self.adopt(name, os.urandom(KEY_BYTES))
+        self._own[name] = key = await self.open(name)
+        return key
 
     def hold(self, name: str, key: bytes) -> None:
         """The caller has checked that this is the key of that name. It is dealt again if that reaches more keepers."""
@@ -82,9 +98,34 @@ class Vault:
     async def adopt(self, name: str, key: bytes) -> None:
         """Deals this key under the name, unless the name has one already."""
         if name not in self._state.dealings:
-            await self._deal(name, key, await self._present(), is_new=True)
+            await self._adopting.run(name, partial(self._deal_first, name, key))
         if name not in self._state.dealings:
             raise Unavailable("a key's dealing was given up")
+
+    async def _deal_first(self, name: str, key: bytes) -> None:
+        """A dealing undoes the one that is open, so that is given its turn."""
+        state = self._state
+        while name not in state.dealings:
+            if left_s := self._turn_left_s(name):
+                await self._follower.changed.wait(left_s, only_if=lambda: name in state.dealings)
+                continue
+            present = await self._present()
+            if name not in state.dealings and not self._turn_left_s(name):
+                try:
+                    return await self._deal(name, key, present, is_new=True)
+                except Unavailable:
+                    if name not in state.dealings and not self._turn_left_s(name):
+                        raise
+        return None
+
+    def _turn_left_s(self, name: str) -> float:
+        """For how long another node's open dealing is still left to it."""
+        if not (dealing := self._state.open_dealings.get(name)):
+            return 0.0
+        if not (turn := self._turns.get(name)) or turn.position != dealing.position:
+            length_s = min(2 * turn.length_s, LONGEST_TURN_S) if turn else TURN_S
+            turn = self._turns[name] = _Turn(dealing.position, length_s, now_s() + length_s)
+        return 0.0 if dealing.position == self._opened.get(name) else max(turn.ends_s - now_s(), 0.0)
 
     async def open(self, name: str) -> bytes:
         """A living secret, from whichever of its dealings has enough keepers up."""
@@ -201,6 +242,7 @@ class Vault:
     async def _mend(self) -> None:
         """A node sees to the keys that it uses, and the leader to those that have been left undone."""
         state, now, keepers = self._state, now_s(), self._state.shareholders
+        self._turns = {name: turn for name, turn in self._turns.items() if name in state.open_dealings}
         names = state.dealings if self._leads() else self._own | self._spare
         unsettled = [name for name in names if state.living(name) and not state.is_settled(name, keepers)]
         present = await self._present() if unsettled else ()
@@ -210,7 +252,8 @@ class Vault:
             # Every node uses a common key, so the keepers take turns at that, after their other keys.
             ahead = (*present, self._env.node).index(self._env.node) if is_common(name) else 0
             others_deal = name in state.open_dealings and follows != self._opened.get(name)
-            if now >= since_s + TURN_S * (1 + ahead) or (name in self._own and not (others_deal or ahead)):
+            is_due = now >= since_s + TURN_S * (1 + ahead) or (name in self._own and not (others_deal or ahead))
+            if not self._turn_left_s(name) and is_due:
                 key = self._own.get(name) or self._spare.get(name) or await attempt(self.open(name))
                 if key and state.dealt_at(name) == follows:
                     await self._deal(name, key, present, is_new=False)
