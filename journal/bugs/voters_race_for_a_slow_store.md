@@ -16,4 +16,4 @@
   proposals back. One prompt append ends that, and so do 10 s without any. A longer patience for everybody would delay each failover.
 - **Test.** `tests/simulation/availability/test_slow_control_store.py`. Without the fix, 128 appends lose and 33 win.
 - **Cost.** While etcd is slow, a frozen appender is given up after 2 s in place of 0.4 s.
-- **Left.** If appends take over 2 s, the nodes still race. A proposal lives for only 5 s.
+- **Later.** If appends took over 2 s, the nodes still raced. [One node now appends](../one-appender.md) however slow etcd is.

@@ -1,5 +1,6 @@
 """Stands in for the etcd members: who votes, and who can reach a quorum of them."""
 
+from functools import partial
 from typing import TYPE_CHECKING
 
 from efface.base.net.rpc import Address
@@ -9,6 +10,7 @@ from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import Tip
 from efface.cluster.etcd.calls import SetControl
 from tests.fakes.control_store import Entries, MemoryControlStore
+from tests.simulation.capacity import FiniteControlStore
 
 if TYPE_CHECKING:
     from tests.simulation.world import World
@@ -26,7 +28,8 @@ class Etcd:
 
     def client(self, node: str) -> MemoryControlStore:
         world = self.world
-        return MemoryControlStore(
+        kind = partial(FiniteControlStore, world.etcd_capacity) if world.shape.etcd_writes_per_s else MemoryControlStore
+        return kind(
             self.entries,
             world.random,
             lambda: self._has_quorum(node),

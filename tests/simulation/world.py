@@ -24,6 +24,7 @@ from efface.base.errors import Unavailable
 from efface.base.versions import SPOKEN, Versions
 from efface.server.service import NodeService
 from tests.simulation.archive import SlowStore, hasten_claim_checks, watch_dealings
+from tests.simulation.capacity import Capacity, FiniteBucket
 from tests.simulation.etcd import Etcd
 from tests.simulation.gateway import Gateway
 from tests.simulation.loop import Violation, VirtualLoop
@@ -50,6 +51,10 @@ class Shape:
     apart: bool = False  # each node has a host of its own
     bundle_lease_s: float = 900.0
     bundle_mirrors: str = ""
+    bundle_path: str = "../recovery/bundle"
+    snapshot_dir: str = "../snapshots"
+    bucket_calls_per_s: float = 0.0  # of those two together, if they have a limit
+    etcd_writes_per_s: float = 0.0  # the same
     etcd_endpoints: list[str] = field(default_factory=list)  # any makes etcd an outside one
     builtin_workers: bool = True
     evict_after_s: float = 3600.0
@@ -81,6 +86,9 @@ class World:
         self.digests = Digests(self.config.audit_key)
         places = self.config.settings.snapshot_dir, self.config.settings.bundle_path
         self.stores = {place: SlowStore(place, self.random, shape.local_bundle) for place in places}
+        self.bucket_capacity, self.etcd_capacity = Capacity(shape.bucket_calls_per_s), Capacity(shape.etcd_writes_per_s)
+        if shape.bucket_calls_per_s:
+            self.stores = {place: FiniteBucket(place, self.random, self.bucket_capacity) for place in places}
         self.stores |= {place: SlowStore(place, self.random) for place in self.config.settings.mirrors}
         self.secrets: dict[str, bytes] = {}
         self.trusts_backups = False  # the operator's word to the restores that follow

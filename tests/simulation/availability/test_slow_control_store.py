@@ -3,10 +3,12 @@
 import asyncio
 import itertools
 
-from efface.base.tasks import attempt
+import pytest
+
+from efface.base.tasks import attempt, attempt_all
 from tests.fakes.control_store import MemoryControlStore
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import simulated, within
 
 
 @simulated(nodes=5)
@@ -34,3 +36,40 @@ async def test_the_voters_do_not_race_for_the_tip_of_a_slow_store(shop, monkeypa
     delay_s = 0
     for task in erasing:
         task.cancel()
+
+
+async def erase_steadily(shop, nodes, seconds):
+    """Returns the share that was acknowledged."""
+
+    async def erase(number):
+        await asyncio.sleep(number / 20)
+        return await shop.through(nodes[number % len(nodes)]).try_to_erase(f"p{shop.world.loop.now_s}")
+
+    ids = await attempt_all(map(erase, range(20 * seconds)))
+    return sum(map(bool, ids)) / len(ids)
+
+
+@simulated(nodes=11, etcd_writes_per_s=200)
+async def test_erasures_are_acknowledged_while_each_write_takes_over_two_seconds(shop):
+    await shop.store(record("r", "text"))
+    shop.world.etcd_capacity.latency_s = 2.2
+    await erase_steadily(shop, list(shop.world.machines), 15)
+    assert await erase_steadily(shop, list(shop.world.machines), 20) > 0.85
+
+
+@pytest.mark.parametrize("mishap", ["restart", "cut"])
+@simulated(etcd_writes_per_s=200)
+async def test_an_appender_that_is_never_idle_lets_another_voter_in(shop, mishap):
+    world = shop.world
+    await shop.store(record("r", "text"))
+    world.etcd_capacity.latency_s = 0.1
+    world.spawn(erase_steadily(shop, ["n1"], 30))
+    await asyncio.sleep(1)
+    if mishap == "restart":
+        boot = world.etcd.state.nodes["n2"].boot
+        world.machines["n2"].kill()
+        world.machines["n2"].start()
+        assert await within(5, lambda: world.etcd.state.nodes["n2"].boot != boot)
+    else:
+        shop.cut(("n2", "n1"))
+        assert await erase_steadily(shop, ["n2"], 20) == 1

@@ -8,7 +8,7 @@ from efface.base.errors import Internal, Refused, Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt
 from efface.cluster.control import commands as c
-from efface.cluster.control.calls import Propose
+from efface.cluster.control.calls import CanAppend, Propose
 from efface.cluster.control.log_appenders import FORWARD_S
 from efface.cluster.control.proposals import PROPOSAL_BYTES, PROPOSAL_S
 from tests.simulation.scenarios import NEVER_S, delay, is_a, scenario, write
@@ -123,3 +123,16 @@ def test_a_proposal_that_no_entry_can_hold_fails_alone(node):
         assert max(map(len, world.etcd.entries.raw)) <= 1 << 20
 
     script()
+
+
+@scenario()
+async def test_a_proposal_is_not_refused_while_another_voter_may_yet_append_its_copy(clients):
+    """The objection may have passed by then, as when a hold is released."""
+    world, held = clients.world, Refused(409, "held", "it is held")
+    await asyncio.sleep(1)
+    delay(clients, 3, lambda _, __, call: carries(call, "Forward", b"held"))
+    log = world.machines["n2"].ends[Address("n2", "log")].handlers[CanAppend].__self__
+    log._proposals._objection = lambda proposal: held if proposal.commands == [note(b"held")] else None
+    with pytest.raises(Unavailable):
+        await propose(world, "n2", note(b"held"))
+    assert b"held" in logged(world)

@@ -7,6 +7,7 @@ ever comes before it, and no proposal of a primary comes after the entry that en
 """
 
 import asyncio
+import itertools
 import logging
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
@@ -101,6 +102,12 @@ class Proposals:
                 batch.append(proposal)
                 size += proposal.room
         return batch
+
+    def hand_back(self, batch: list[Proposal]) -> None:
+        """This node's own proposals, of the batch that has had its try and of those behind it, go to the appender."""
+        for proposal in itertools.chain(self.still_due(batch), self._queue):
+            if proposal.may_move and not proposal.position.done():
+                proposal.position.set_result(0)
 
     def still_due(self, batch: Iterable[Proposal]) -> list[Proposal]:
         """Answers those that have landed. It must be asked in the step of the event loop that takes the tip."""
