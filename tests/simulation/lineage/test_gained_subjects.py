@@ -6,8 +6,9 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from efface.api import requests as r
 from efface.api import schemas as s
-from efface.shard.writes import artifact_subjects
+from efface.shard.writes import artifact_subjects, citing
 from tests.set_up import SetUpFailed
 from tests.simulation.answers import Answers
 from tests.simulation.archive import words_in_snapshots
@@ -16,6 +17,7 @@ from tests.simulation.clients import vector_of
 from tests.simulation.folders import restore_folders
 from tests.simulation.lineage.test_artifact_subjects import CARD, answer, anywhere, asker, deletion, is_traceless
 from tests.simulation.plain import record, summary
+from tests.simulation.policies.test_requests import data
 from tests.simulation.redactions import open_shop
 from tests.simulation.scripted import losing_writes, reach, simulated, within
 from tests.simulation.writes.test_following import as_parent, note, told
@@ -246,3 +248,28 @@ def test_the_schedules_checker_notices_a_gain_that_is_not_passed_down():
     run()
     with patch.object(artifact_subjects, "gained_by", return_value={}), pytest.raises(SetUpFailed, match="outlived"):
         run()
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+@pytest.mark.parametrize("is_lost", [False, True])
+@simulated()
+async def test_it_reaches_no_child_of_a_version_that_was_made_from_something_else(shop, is_full, is_lost):
+    """A child of a full parent holds a copy of its lineage, and cites none."""
+    with patch.object(citing, "FULL_BYTES", 1 if is_full else citing.FULL_BYTES):
+        await shop.store(record("his", "kept"), record("other", "kept"), record("monday", "kept"))
+        await shop.store(note("digest", "kept", "monday"), note("a", CARD, "other"))
+        await shop.store(note("of monday", "kept", await as_parent(shop, "digest")))
+        await shop.store(note("first copy", CARD, await as_parent(shop, "a")))
+        await shop.store(note("a", CARD, "his"))
+        await shop.store(note("digest", CARD, await as_parent(shop, "a")))
+        await shop.store(note("of tuesday", CARD, await as_parent(shop, "digest")))
+        await shop.store(note("digest", CARD, "other", await as_parent(shop, "a")))
+        snapshot = await shop.snapshot()
+        await shop.store(naming("ada"))
+        if is_lost:
+            await shop.restore(snapshot)
+            await shop.settle()
+    await shop.ask("create_request", r.NewRequest(id="DSR-1", type="access", subjects=["ada"], tenants=[shop.name]))
+    assert [name for _, name, _ in await data(shop)] == ["a", "digest", "first copy", "of tuesday"]
+    await shop.certificate(await shop.erase("ada"))
+    assert (await shop.found(CARD), await shop.text("of monday")) == ([], "kept")

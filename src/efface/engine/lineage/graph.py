@@ -8,7 +8,7 @@ These pass down to the children when something changes, so no read ever walks th
 replica that is compared with its primary may get an older version of an item in place of its own.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import filterfalse
 from sys import getsizeof
 from typing import NamedTuple
@@ -93,9 +93,24 @@ class LineageGraph:
         """The artifacts that descend from any of these records, dead ones too."""
         return self._artifacts(with_descendants(self._citations, self._ancestry.reached(numbers)))
 
-    def made_from(self, artifact: bytes) -> set[bytes]:
-        """The artifacts that descend from any version of this one, dead ones too, and itself."""
-        return self._artifacts(with_descendants(self._citations, set(self._refs_of(artifact))))
+    def made_from(self, artifact: bytes, children: Mapping[bytes, Iterable[bytes]]) -> set[bytes]:
+        """The artifacts that descend from any version of this one, dead ones too, and itself.
+
+        `children` name their parents by id, and may have read another version. So they count only where nothing is
+        cited: a child may hold a copy of this one's lineage, and an earlier release's lineage cites no parent.
+        """
+        found, direct = {artifact}, list(children.get(artifact, ()))
+        refs = {*self._refs_of(artifact), *filter(None, map(self.current, direct))}
+        refs.update(ref for child in direct for ref in self._copies_in(child))
+        while refs:
+            found |= (fresh := self._artifacts(with_descendants(self._citations, refs)) - found)
+            below = (self.current(child) for key in fresh for child in children.get(key, ()) if child not in found)
+            refs = {ref for ref in below if ref and not self.cited_by(ref)}
+        return found
+
+    def _copies_in(self, artifact: bytes) -> list[Ref]:
+        """Of full parents' lineages (shard/writes/citing.py), which its own cite under its own key."""
+        return [ref for own in self._refs_of(artifact) for ref in self.cited_by(own) if key_of(ref) == artifact]
 
     def is_used(self, number: int) -> bool:
         """Whether any artifact descends from the record. It walks no further than to the first."""

@@ -46,7 +46,7 @@ async def pass_down(primary: Primary, slice_: Slice, artifact: bytes, people: hi
 def _unreached(slice_: Slice, artifact: bytes, people: list[bytes]) -> list[bytes]:
     """The living descendants, of any of its versions, whose lineage lacks one of their hidden records."""
     catalog = slice_.catalog
-    if not (below := catalog.lineage.made_from(artifact).union(catalog.descendants(artifact)) - {artifact}):
+    if not (below := catalog.lineage.made_from(artifact, catalog.children) - {artifact}):
         return []
     numbers = catalog.living(map(hidden_key, people))[1].tolist()
     reached = below.intersection(*(catalog.lineage.reached([number]) if number else () for number in numbers))
