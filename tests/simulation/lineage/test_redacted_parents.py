@@ -1,15 +1,17 @@
 """A redacted record is one record, whatever keys it has had. Only a deleted or erased parent is lost to a summary."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from efface.api import schemas as s
+from efface.shard.writes import redacting
 from tests.simulation.bundling import Backup
 from tests.simulation.folders import restore_folders
 from tests.simulation.plain import record, summary
-from tests.simulation.redactions import CARD, first_version, open_shop, redact, result_of
+from tests.simulation.redactions import CARD, first_version, open_shop, redact, redacted, result_of
 from tests.simulation.restores.test_after_give_ups import lose_and_give_up
 from tests.simulation.scripted import losing_writes, simulated
 
@@ -150,6 +152,26 @@ async def test_a_record_counts_once_with_the_chunks_of_its_last_version(shop, ta
         erasure = await shop.erase(**target)
     certificate = await shop.certificate(erasure)
     assert (certificate["records"], certificate["removed"]["records"], certificate["removed"]["chunks"]) == (1, 3, 3)
+
+
+@simulated()
+async def test_a_record_counts_once_while_the_tenants_first_redaction_is_staged(shop):
+    log_redactions, is_staged, is_erased = redacting.log_redactions, asyncio.Event(), asyncio.Event()
+
+    async def log_late(*arguments):
+        is_staged.set()
+        await is_erased.wait()
+        await log_redactions(*arguments)
+
+    await shop.store(first_version("t"))
+    with patch.object(redacting, "log_redactions", log_late):
+        writing = shop.world.spawn(shop.put(redacted("t")))
+        await is_staged.wait()
+        erasure = await shop.erase("ann")
+        is_erased.set()
+        await writing
+    certificate = await shop.certificate(erasure)
+    assert (certificate["records"], certificate.get("at_least", False)) == (1, False)
 
 
 @pytest.mark.parametrize("shards", [1, 2])
