@@ -56,7 +56,7 @@ class Server:
             if body and self.quirk == "drops an answer":
                 self.quirk = request.transport.abort()
         if name not in self.objects:
-            return web.Response(status=404)
+            return web.Response(status=404, text="<Error><Code>NoSuchKey</Code></Error>")
         headers = {"ETag": self._tag(name), "Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT"}
         headers |= {"x-amz-version-id": "v1"} if self.quirk == "names versions that it does not keep" else {}
         return web.Response(body=self.objects[name] if request.method == "GET" else None, headers=headers)
@@ -186,7 +186,7 @@ async def test_a_bucket_whose_versioning_is_turned_on_later_keeps_no_old_version
 
 
 async def sizes_in(store, folder):
-    return [found.size for found in await store._calls.make(lambda s3: s3.listed(folder))]
+    return [found.size for found in await store._calls.listed(folder)]
 
 
 @pytest.mark.parametrize("server", SERVERS)
