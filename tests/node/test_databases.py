@@ -1,16 +1,19 @@
 """No damaged page of a node's databases is believed, wherever it lies."""
 
 import contextlib
+import errno
 import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import apsw
 import pytest
 
+from efface.base import bad_blocks
 from efface.cluster.control import commands as c
 from efface.cluster.control.local_log import LocalLog, empty_write_ahead_log
+from efface.node import page_checks
 from efface.node.databases import FOLDER, Databases
 from efface.node.page_checks import PAGE_BYTES, _WriteAheadLog
 
@@ -55,6 +58,29 @@ def overwritten(path, at, data):
         yield
         file.seek(0)
         file.write(content)
+
+
+@pytest.mark.parametrize("fault", ["a bad page", "one failure", "an absent disk"])
+def test_only_a_page_that_keeps_failing_on_a_disk_that_answers_condemns_the_databases(tmp_path, fault, monkeypatch):
+    filled(tmp_path).close()
+    failures, codes = [], []
+
+    def failing(folder, read, *rest):
+        def read_or_fail():
+            if read.args[1] == PAGE_BYTES and not (failures and fault == "one failure"):
+                failures.append(1)
+                raise apsw.IOError("disk I/O error")
+            return read()
+
+        return bad_blocks.read_own(folder, read_or_fail, *rest)
+
+    monkeypatch.setattr(page_checks, "read_own", failing)
+    monkeypatch.setattr(Quiet, "_on_error", lambda _, code, __: codes.append(code))
+    if fault == "an absent disk":
+        monkeypatch.setattr(os, "fsync", Mock(side_effect=OSError(errno.EIO, "Input/output error")))
+    with pytest.raises(OSError, match="Input/output") if fault == "an absent disk" else contextlib.nullcontext():
+        assert rows(tmp_path) == (ROWS if fault == "one failure" else None)
+    assert (apsw.SQLITE_IOERR_DATA in codes) == (fault == "a bad page")
 
 
 @pytest.mark.parametrize("damages", [flipped, zeroed])

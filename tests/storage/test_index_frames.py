@@ -159,10 +159,11 @@ async def test_a_bad_index_frame_costs_no_record(cipher, load):
         assert (await inspect(disk, FOLDER, cipher, b"", audit=True, upto=repaired.shredded)).clean
 
 
-async def test_list_numbers_that_rot_are_not_believed():
-    await stocked(disk := MemoryDisk(), cipher := Cipher(bytes(32)))
+@pytest.mark.parametrize("byte", range(1, 17))
+async def test_list_numbers_that_rot_are_not_believed(disk, cipher, byte):
+    await stocked(disk, cipher)
     path, offset, length = index_ranges(disk)[0]
-    disk.flip_bit(path, offset + length - 1)
+    disk.write(path, at := offset + length - byte, bytes([disk.read(path, at, 1)[0] ^ 8]))
     oldest = steps_of(SegmentStore(disk, FOLDER, cipher), disk)[-1]
     assert oldest.whereabouts.list_numbers.trainings[-3:].tolist() == [TRAINING, NO_TRAINING, NO_TRAINING]
 

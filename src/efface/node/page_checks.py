@@ -23,6 +23,8 @@ import apsw.sqlite_extra
 import numpy as np
 from numpy.typing import NDArray
 
+from efface.base.bad_blocks import read_own, read_own_file
+
 PAGE_BYTES = 4096
 CHECKSUM_BYTES = 8
 
@@ -69,8 +71,13 @@ class _File(apsw.VFSFile):
     def __init__(self, vfs: str, name: str | apsw.URIFilename, flags: list[int]) -> None:
         super().__init__(vfs, name, flags)
         self._path = name if isinstance(name, str) else name.filename()
-        self._database = self._path.removesuffix("-wal")
+        self._database, self._folder = self._path.removesuffix("-wal"), Path(self._path).parent
         self._descriptor: int | None = None  # never closed, since that would drop this process's locks on the file
+
+    def xRead(self, amount: int, offset: int) -> bytes:
+        """A page that the disk cannot read is as damaged as one that fails its checksum."""
+        read = functools.partial(super().xRead, amount, offset)
+        return read_own(self._folder, read, lambda: _damaged(offset), lambda error: isinstance(error, apsw.IOError))
 
     def xSync(self, flags: int) -> None:
         """apsw's own holds the GIL, so a thread would stop the event loop. Its first call also syncs the folder."""
@@ -150,7 +157,7 @@ def _write_note(database: str, note: bytes) -> None:
 def lacks_copied_frames(database: Path) -> bool:
     """Whether the write-ahead log would now end before frames that a checkpoint has copied. Ask before opening."""
     note, log = (
-        path.read_bytes() if (path := Path(f"{database}-{end}")).exists() else b"" for end in ("copied", "wal")
+        read_own_file(path) if (path := Path(f"{database}-{end}")).exists() else b"" for end in ("copied", "wal")
     )
     if zlib.crc32(note[: _NOTE.size]).to_bytes(4) != note[_NOTE.size :]:
         return False

@@ -32,6 +32,7 @@ from efface.base.birth_times import birth_ns
 from efface.base.config.files import sync_folder
 from efface.base.page_cache import read_if_cached
 from efface.base.reserve import fits_a_backup
+from efface.bundle.stores import folder_reads
 from efface.bundle.stores.objects import (
     ANCHOR,
     BALLAST,
@@ -56,7 +57,6 @@ PAUSE_S = 0.002  # at most, and doubling, between rivals that have deleted each 
 PUBLISHED_WITHIN_NS = 30 * 10**9  # from the writing of a draft to its renaming
 
 _FULL = (errno.ENOSPC, errno.EDQUOT)
-_READ_TRIES: dict[int | None, int] = {errno.ESTALE: 8, errno.ENOENT: 2}
 _TWINNED, _TWIN = "tail", "tail-time"  # the object whose age a restore asks for
 _SWAPPED = "swaps/tail-swapped"  # an empty folder that is touched once a draft of that object is written
 _WRITER = "efface-writer-"  # and its turn
@@ -90,7 +90,7 @@ class FolderStore:
             made_ns = born_ns or self._made_since_ns(found)
             return Times(found.st_mtime_ns, made_ns, birth_ns(self._root), self._swapped_ns())
 
-        return await self._run(lambda: _with_file(self._root / name, look))
+        return await self._run(lambda: folder_reads.with_file(self._root / name, look))
 
     def _swapped_ns(self) -> int:
         """Opening the folder makes an NFS client ask for its time."""
@@ -130,7 +130,7 @@ class FolderStore:
     async def get(self, name: str) -> Stored | None:
         if (data := await self._read_cached(name, 0, None)) is not None:
             return Stored(data, _tag_of(data))
-        return await self._run(lambda: _read(self._root / name))
+        return await self._run(lambda: self._read(name))
 
     async def _read_cached(self, name: str, start: int, end: int | None) -> bytes | None:
         """A thread would cost several times as much, since it fetches the interpreter's lock after each system call."""
@@ -158,17 +158,25 @@ class FolderStore:
         return is_on_own_disk(self._root)
 
     async def get_range(self, name: str, start: int, end: int) -> bytes:
-        def read(file: BinaryIO) -> bytes:
-            file.seek(start)
-            return file.read(end - start)
+        cached = await self._read_cached(name, start, end)
+        return cached or await self._run(lambda: folder_reads.read(self._root, self._root / name, start, end))
 
-        return await self._read_cached(name, start, end) or await self._run(lambda: _with_file(self._root / name, read))
+    def _read(self, name: str) -> Stored | None:
+        try:
+            data = folder_reads.read(self._root, self._root / name)
+        except FileNotFoundError:
+            return None
+        return Stored(data, _tag_of(data))
+
+    def _has_tag(self, name: str, tag: str | None) -> bool:
+        stored = self._read(name)
+        return (stored and stored.tag) == tag
 
     async def put(self, name: str, data: bytes) -> None:
         await self._write(name, data, lambda: True)
 
     async def replace(self, name: str, data: bytes, tag: str | None) -> str:
-        await self._write(name, data, lambda: _has_tag(self._root / name, tag))
+        await self._write(name, data, lambda: self._has_tag(name, tag))
         return _tag_of(data)
 
     async def swap(self, name: str, data: bytes, tag: str | None) -> str:
@@ -193,7 +201,7 @@ class FolderStore:
                         left = left[file.write(left) :]
                 for file in files.values():
                     os.fdatasync(file.fileno())
-                stored = _read(self._root / then)
+                stored = self._read(then)
                 for path, file in files.items():
                     if not (path.exists() and os.path.samestat(path.stat(), os.fstat(file.fileno()))):
                         raise Conflict(self.place)  # it is gone, or another file system is mounted here now
@@ -279,7 +287,7 @@ class FolderStore:
     def _swap(self, name: str, data: bytes, tag: str | None) -> None:
         path, drafts = self._root / name, self._root / "swaps"
         if not drafts.is_dir():
-            if not _has_tag(path, tag):  # so that an empty mount point stays empty
+            if not self._has_tag(name, tag):  # so that an empty mount point stays empty
                 raise Conflict(self.place)
             self._make_folder(drafts)
         for tried in range(SWAP_TRIES):
@@ -287,7 +295,7 @@ class FolderStore:
                 for rival in os.listdir(drafts):
                     if rival != draft.name and rival.startswith(_draft_prefix(name)):
                         (drafts / rival).unlink(missing_ok=True)
-                if not _has_tag(path, tag):
+                if not self._has_tag(name, tag):
                     raise Conflict(self.place)
                 if name == _TWINNED:
                     self._mark_swap()
@@ -390,35 +398,17 @@ class FolderStore:
     async def _run(self, action: Callable[[], T]) -> T:
         try:
             async with asyncio.timeout(TIMEOUT_S):
-                return await self._threads.run(lambda: self._taking_ballast(action))
+                while True:
+                    try:
+                        return await self._threads.run(lambda: self._taking_ballast(action))
+                    except folder_reads.Doubted as doubt:
+                        await asyncio.sleep(doubt.pause_s)
         except OSError as error:
             cause = error.strerror or "it does not answer"
             if isinstance(error, PermissionError):
                 cause += f" to user {os.geteuid()}, who must own it or be in a group that may write to it"
             kind = Full if error.errno in _FULL else ArchiveError
             raise kind(f"cannot use {error.filename or self.place}: {cause}") from error
-
-
-def _read(path: Path) -> Stored | None:
-    try:
-        data = _with_file(path, lambda file: file.read())
-    except FileNotFoundError:
-        return None
-    return Stored(data, _tag_of(data))
-
-
-def _with_file(path: Path, use: Callable[[BinaryIO], T]) -> T:
-    """On NFS, a file that another machine replaces meanwhile is stale or absent, and its name has the new one."""
-    tried = 0
-    while True:
-        # Opening the folder makes an NFS client forget names that another machine has renamed since.
-        os.close(os.open(path.parent, os.O_RDONLY | os.O_DIRECTORY))
-        try:
-            with path.open("rb") as file:
-                return use(file)
-        except OSError as error:
-            if (tried := tried + 1) >= _READ_TRIES.get(error.errno, 1):
-                raise
 
 
 def _sync_parents(paths: list[Path]) -> None:
@@ -429,11 +419,6 @@ def _sync_parents(paths: list[Path]) -> None:
 
 def _tag_of(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
-
-
-def _has_tag(path: Path, tag: str | None) -> bool:
-    stored = _read(path)
-    return (stored and stored.tag) == tag
 
 
 def _draft_prefix(name: str) -> str:

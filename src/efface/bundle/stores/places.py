@@ -2,8 +2,9 @@
 
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
+from typing import NoReturn, cast
 
 from efface.bundle.stores.folder import FolderStore
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
@@ -13,12 +14,32 @@ def is_bucket(place: str) -> bool:
     return place.startswith("s3://")
 
 
+class _Unusable:
+    """A bucket that this process lacks the settings for. It is away, like any other place that cannot be reached."""
+
+    def __init__(self, place: str, reason: str) -> None:
+        self.place, self._reason = place, reason
+
+    def peek(self, name: str, size: int) -> None:
+        return None
+
+    def __getattr__(self, name: str) -> Callable[..., Awaitable[NoReturn]]:
+        async def fail(*_: object) -> NoReturn:
+            raise ArchiveError(self._reason)
+
+        return fail
+
+
 def open_store(place: str) -> ObjectStore:
+    """It never fails. A store does when it is used, where each caller is ready for an outage."""
     if not is_bucket(place):
         return FolderStore(Path(place))
     from efface.bundle.stores.s3 import BucketStore  # a large library, which most clusters never need in memory
 
-    return BucketStore(place, environment_for(place, os.environ))
+    try:
+        return BucketStore(place, environment_for(place, os.environ))
+    except ArchiveError as failure:
+        return cast(ObjectStore, _Unusable(place, str(failure)))
 
 
 def environment_for(place: str, environment: Mapping[str, str]) -> dict[str, str]:

@@ -38,7 +38,7 @@ from efface.bundle.stores.objects import (
     Unfit,
 )
 from efface.bundle.stores.proxies import proxy_for
-from efface.bundle.stores.s3_calls import PARALLEL_WRITES, Caller, Calls
+from efface.bundle.stores.s3_calls import PARALLEL_WRITES, Absent, Calls
 from efface.bundle.stores.versions import Bucket
 
 T = TypeVar("T")
@@ -92,8 +92,8 @@ class BucketStore:
         return Identity(self.place.rstrip("/"), anchored_ns=self._anchored_ns, at_ns=at_ns)
 
     async def times(self, name: str) -> Times:
-        with self._translated(), contextlib.suppress(FileNotFoundError):
-            return Times(int((await self._calls.make(lambda s3: s3.modified(name))).timestamp()) * 10**9)
+        with self._translated(), contextlib.suppress(Absent):
+            return Times(int((await self._calls.modified(name)).timestamp()) * 10**9)
         return Times()
 
     async def claim(self) -> None:
@@ -115,18 +115,14 @@ class BucketStore:
         """Every read waits."""
 
     async def _get(self, name: str, before: Stored | None = None) -> Stored | None:
-        with self._translated():
-            try:
-                changed = await self._calls.make(lambda s3: s3.get(name, before.tag if before else ""))
-                return Stored(*changed) if changed else before
-            except FileNotFoundError as error:
-                if "NoSuchBucket" in str(error):
-                    raise ArchiveError(f"cannot use {self.place}: the bucket does not exist") from error
-                return None
+        with self._translated(), contextlib.suppress(Absent):
+            data, tag, _ = await self._calls.get(name, before.tag if before else "")
+            return before if data is None else Stored(data, tag)
+        return None
 
     async def get_range(self, name: str, start: int, end: int) -> bytes:
         with self._translated():
-            return await self._calls.make(lambda s3: s3.get_range(name, start, end))
+            return await self._calls.get_range(name, start, end)
 
     async def put(self, name: str, data: bytes) -> None:
         await self.swap(name, data, None)
@@ -145,7 +141,7 @@ class BucketStore:
 
     async def names(self, folder: str) -> list[str]:
         with self._translated():
-            listed = await self._calls.make(lambda s3: s3.listed(folder))
+            listed = await self._calls.listed(folder)
         names, oldest = [], self._bucket.now() - TOMBSTONE_LIFE
         for found in listed:
             if not _is_tombstone(found.name, found.size):
@@ -157,7 +153,7 @@ class BucketStore:
     async def delete(self, names: list[str]) -> None:
         if names:
             with self._translated():
-                await self._calls.make(lambda s3: s3.delete(names))
+                await self._calls.delete(names)
 
     async def bury(self, names: list[str]) -> None:
         expired, self._expired = self._expired, set()
@@ -177,7 +173,7 @@ class BucketStore:
             await asyncio.gather(*map(self._put_empty, names[at : at + PARALLEL_WRITES]))
 
     async def _put_empty(self, name: str) -> str:
-        return await self._send(lambda s3: s3.put(name, b""))
+        return await self._send(lambda: self._calls.put(name, b""))
 
     async def _announce_text(self) -> None:
         if (began_s := time.clock_gettime(time.CLOCK_BOOTTIME)) > self._sent_s + SENT_LASTS_S:
@@ -204,25 +200,25 @@ class BucketStore:
         if not await self._has(BALLAST):
             ballast = await asyncio.to_thread(secrets.token_bytes, BALLAST_BYTES)  # which no server can compress
             with self._translated():
-                await self._calls.make(lambda s3: s3.put_if(BALLAST, ballast, None))
+                await self._calls.put_if(BALLAST, ballast, None)
         if not await self._has(HAS_HAD_BALLAST):
             await self._put_empty(HAS_HAD_BALLAST)
 
     async def _has(self, name: str) -> bool:
         return await self.times(name) != Times()
 
-    async def _send(self, write: Callable[[Caller], Awaitable[T]]) -> T:
+    async def _send(self, write: Callable[[], Awaitable[T]]) -> T:
         """A write that finds no room takes the ballast's."""
         try:
             with self._translated():
-                return await self._calls.make(write)
+                return await write()
         except Full:
             if not await self._has(BALLAST):
                 raise
         await self.delete([BALLAST])
         self._room_seen_s = float("-inf")
         with self._translated():
-            return await self._calls.make(write)
+            return await write()
 
     async def require_no_history(self, prefix: str) -> None:
         """Suspending versioning keeps the versions that there are, so then they are listed."""
@@ -277,7 +273,7 @@ class BucketStore:
         """One try. None if the server says that the condition is false."""
         if tag is not None and self._strips_quotes:
             tag = tag.strip('"')
-        return await self._send(lambda s3: s3.put_if(name, data, tag))
+        return await self._send(lambda: self._calls.put_if(name, data, tag))
 
     async def _probe(self) -> None:
         """Tries every kind of condition on an empty object, before the bucket is given any content."""

@@ -6,11 +6,13 @@ import hashlib
 import hmac
 import io
 import re
+import ssl
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
+from functools import cache
 from typing import NamedTuple
 from urllib.parse import quote
 from xml.etree import ElementTree
@@ -24,7 +26,9 @@ from efface.bundle.stores.objects import ArchiveError, Unfit
 TIMEOUT_S = 30.0
 SKEWED_S = 600.0  # S3 refuses a request whose time is 15 minutes off
 REFUSALS = (400, 403)  # S3 gives the first for a session that has ended
+FOREIGN = "something else answers in the bucket's place, such as a proxy with a page of its own"
 
+_DOCUMENTS = {"versioning": "VersioningConfiguration", "versions": "ListVersionsResult"}
 _CREDENTIALS = re.compile(r"(?<=://)[^/]*@")  # a proxy's refusal quotes its URL
 
 
@@ -36,6 +40,25 @@ class Answer(NamedTuple):
     @property
     def tag(self) -> str:
         return self.headers.get("ETag", "")
+
+    @property
+    def is_marked(self) -> bool:
+        """As a bucket's. An answer with no body has nothing else to show whose it is."""
+        return "x-amz-request-id" in self.headers
+
+    def document(self, kind: str) -> ElementTree.Element:
+        """Raises OSError unless the body is S3's XML of this kind."""
+        with contextlib.suppress(ElementTree.ParseError):
+            if (root := ElementTree.fromstring(self.body)).tag.rpartition("}")[2] == kind:
+                return root
+        raise OSError(FOREIGN)
+
+
+@cache
+def _tls() -> ssl.SSLContext:
+    context = ssl.create_default_context()
+    context.verify_flags &= ~ssl.VERIFY_X509_STRICT  # from Python 3.13, it refuses authorities that obstore takes
+    return context
 
 
 @dataclass
@@ -88,12 +111,15 @@ class Bucket:
         return None
 
     async def request(self, method: str, query: Mapping[str, str], body: bytes = b"") -> ElementTree.Element | None:
-        """None if the answer is empty, or the server does not have the call: one that has no versions says that."""
+        """None for a write, or if the server does not have the call: one that has no versions says that."""
         problem = f"cannot learn whether s3://{self.name} keeps old versions"
         try:
             if (answer := await self.send(method, "", query, body)).status == 200:
-                return ElementTree.fromstring(answer.body) if answer.body else None
-        except (OSError, ElementTree.ParseError) as error:
+                is_empty = method != "GET" or (not answer.body and answer.is_marked)
+                return (
+                    None if is_empty else answer.document(next(_DOCUMENTS[key] for key in query if key in _DOCUMENTS))
+                )
+        except OSError as error:
             raise ArchiveError(f"{problem}: {error}") from error
         if answer.status == 501:
             return None
@@ -118,15 +144,20 @@ class Bucket:
             assumed_s, keys = self.ahead_s, await self.credentials.current()
             signed = self._signed(keys, method, url, body_hash)
             try:
-                async with aiohttp.request(
-                    method,
-                    url,
-                    data=io.BytesIO(body) if body else None,
-                    headers={"accept-encoding": "identity", **(headers or {}), **signed},
-                    allow_redirects=False,
-                    proxy=self.proxy or None,
-                    timeout=aiohttp.ClientTimeout(timeout_s),
-                ) as response:
+                connector = aiohttp.TCPConnector(ssl=_tls() if url.scheme == "https" else True, force_close=True)
+                async with (
+                    connector,
+                    aiohttp.request(
+                        method,
+                        url,
+                        data=io.BytesIO(body) if body else None,
+                        headers={"accept-encoding": "identity", **(headers or {}), **signed},
+                        allow_redirects=False,
+                        proxy=self.proxy or None,
+                        connector=connector,
+                        timeout=aiohttp.ClientTimeout(timeout_s),
+                    ) as response,
+                ):
                     with contextlib.suppress(ValueError):
                         self.ahead_s = parsedate_to_datetime(response.headers.get("Date", "")).timestamp() - time.time()
                     answer = Answer(response.status, response.headers, await response.read())

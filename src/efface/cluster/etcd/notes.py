@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct, field
 
+from efface.base.bad_blocks import BLOCK_BYTES, read_own_file
 from efface.base.config.files import sync_folder, write_file
 from efface.base.config.settings import ConfigError, Member, NodeConfig
 from efface.cluster.etcd.calls import ControlSet
@@ -69,7 +70,7 @@ def read_notes(config: NodeConfig) -> Notes:
 
 def whole_notes(path: Path) -> list[Notes]:
     found = []
-    content = path.read_bytes() if path.exists() else b""
+    content = read_own_file(path) if path.exists() else b""
     for start in range(0, len(content) - _SLOT_HEAD.size, SLOT_BYTES):
         checksum, length = _SLOT_HEAD.unpack_from(content, start)
         body = content[start + _SLOT_HEAD.size :][:length]
@@ -138,7 +139,7 @@ class Notebook:
             self._create()
         with self._path.open("r+b") as file:
             file.seek(serial % 2 * SLOT_BYTES)
-            file.write(record)
+            file.write(record + bytes(-len(record) % BLOCK_BYTES))  # a part of a bad block cannot be written
             file.flush()
             os.fdatasync(file.fileno())
 

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from efface.base.bad_blocks import read_own_file
 from efface.base.config import pki
 from efface.base.config.files import write_file
 from efface.base.config.settings import NodeConfig
@@ -54,7 +55,7 @@ class Program:
         return _checked(self._read_note())
 
     def _read_note(self) -> str:
-        return self._note.read_bytes().decode(errors="replace") if self._note.exists() else ""
+        return read_own_file(self._note).decode(errors="replace") if self._note.exists() else ""
 
     async def _ask(self, urls: Sequence[str]) -> Minor | None:
         gateway = Gateway(pki.peer_context(self._config.folder, server=False))

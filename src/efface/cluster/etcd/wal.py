@@ -9,6 +9,7 @@ import re
 from collections.abc import Iterator
 from pathlib import Path
 
+from efface.base.bad_blocks import read_own_file
 from efface.cluster.control import commands as c
 from efface.cluster.control.store import Tip
 from efface.cluster.etcd.keys import Damaged, unpack
@@ -36,7 +37,7 @@ def entries_after(data: Path, tip: Tip) -> list[bytes]:
 
 def _puts(data: Path, after: int) -> Iterator[bytes]:
     for path in sorted((data / RAFT_FOLDER).glob(WAL_FILES)):
-        content = path.read_bytes()
+        content = read_own_file(path)
         for put in (put for put in _PUT.finditer(content) if int(put[1]) > after):
             length = sum((byte & 0x7F) << 7 * at for at, byte in enumerate(put[2]))
             with contextlib.suppress(Damaged):

@@ -25,8 +25,10 @@ LARGE_SLICE_ITEMS = 200
 NO_TRAINING = 0
 
 # List numbers are sealed four at a time, as one block of the slots' cipher. A block names its own place, so that no two
-# are alike, and one that is torn, blank or rotten is known by that.
+# are alike, and one that is torn, blank or rotten is known by that. With no cipher to mix the block,
+# its place has a checksum of the rest added to it.
 _LISTED = np.dtype([("place", "<u4"), ("training", "<u4"), ("lists", "<u2", 4)])
+_CHECKSUM_FACTORS = np.array([0x9E3779B1, 0x85EBCA6B, 0xC2B2AE35], np.uint32)  # odd, so any one word's change shows
 _CHUNKS_A_BLOCK = 4
 _MOST_FIXED_BYTES = 136  # the nonce, the tag, the key, the numbers, the other fields' lengths, and the rest of a block
 
@@ -146,11 +148,18 @@ class IndexRegion:
         places = (offsets + self._salt).astype(np.uint32)
         return offsets, places, spans((blocks.cumsum() - blocks) * _CHUNKS_A_BLOCK, self._chunks)
 
+    def _checked(self, places: NDArray[np.uint32], blocks: NDArray[np.void]) -> NDArray[np.uint32]:
+        return (
+            places
+            if self._cipher.digests
+            else places + blocks.view(np.uint32).reshape(-1, 4)[:, 1:] @ _CHECKSUM_FACTORS
+        )
+
     def list_numbers(self) -> ListNumbers:
         offsets, places, used = self._list_places()
         sealed, digests = at_any_byte(self._room, _LISTED.itemsize)[offsets].tobytes(), self._cipher.digests
         blocks = np.frombuffer(digests.open(sealed) if digests else sealed, _LISTED)
-        trainings = (blocks["training"] * (blocks["place"] == places)).repeat(_CHUNKS_A_BLOCK)
+        trainings = (blocks["training"] * (blocks["place"] == self._checked(places, blocks))).repeat(_CHUNKS_A_BLOCK)
         return ListNumbers(trainings[used], blocks.view(np.uint64)[1::2].copy().view(np.uint16)[used])
 
     def set_list_numbers(self, numbers: ListNumbers) -> None:
@@ -158,9 +167,10 @@ class IndexRegion:
         offsets, places, chunks = self._list_places()
         blocks, lists = np.zeros(len(offsets), _LISTED), np.zeros(len(offsets) * _CHUNKS_A_BLOCK, np.uint16)
         lists[chunks], owners = numbers.lists, chunks // _CHUNKS_A_BLOCK
-        blocks["place"], blocks["lists"] = places, lists.reshape(-1, _CHUNKS_A_BLOCK)
+        blocks["lists"] = lists.reshape(-1, _CHUNKS_A_BLOCK)
         blocks["training"][owners] = numbers.trainings
         blocks["training"][owners[blocks["training"][owners] != numbers.trainings]] = NO_TRAINING
+        blocks["place"] = self._checked(places, blocks)
         plain, digests = blocks.tobytes(), self._cipher.digests
         sealed = np.frombuffer(digests.seal(plain) if digests else plain, (np.void, _LISTED.itemsize)).copy()
         sealed[blocks["training"] == NO_TRAINING] = bytes(_LISTED.itemsize)
