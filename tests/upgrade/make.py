@@ -3,6 +3,7 @@
 Every key and token in a sample is made here, guards only made-up records, and is public.
 """
 
+import contextlib
 import io
 import json
 import lzma
@@ -15,7 +16,7 @@ from pathlib import Path
 
 from efface import Client
 from efface.base.config import layout
-from efface.client import Target
+from efface.client import Deferred, Rule, Target
 from efface.cluster.control.log import CHECKPOINT_S, PURGE_S
 from efface.node.local import NodeGroup
 from efface.outside import Fields, Purger
@@ -174,7 +175,51 @@ def seven_nodes(folder: Path, release: str) -> None:
     pack(folder, sample.HERE / f"{release}-seven.tar.xz")
 
 
+def set_policies(client: Client) -> None:
+    """Each feature is left in the middle: a hold defers, a request waits, and a model has only some vectors."""
+    client.put_records("held", [record("held", 0, "u1"), *(record("held", number) for number in range(1, 4))])
+    client.put_aliases("held", "u1", ["dee@example.org"], revision=1)
+    client.put_hold("held", "LIT-KEPT", "u0")
+    client.put_hold("held", "LIT-RELEASED", "u2")
+    with contextlib.suppress(Deferred):
+        client.erase("held", "u2", reference="CASE-2")
+    client.release_hold("held", "LIT-RELEASED")
+    client.put_records("people", [record("people", number) for number in range(4)])
+    client.put_artifacts("people", [derived("answer", 3, text="an answer", subjects=["u1"])])
+    for number, alias in enumerate(["ada@example.org", "bea@example.org", "+44 20 7946 0018"]):
+        client.put_aliases("people", f"u{number}", [alias], revision=1)
+    for name, kind, person in ("A", "erasure", "ada"), ("B", "access", "bea"), ("C", "erasure", "nobody"):
+        client.create_request(f"DSR-{name}", kind, [f"{person}@example.org"])
+    assert client.create_request("DSR-D", "erasure", ["dee@example.org"]).state == "held"
+    closed = enumerate(["2001-01-01", "2999-01-01"])
+    client.put_records("retained", [record("retained", n) | {"meta": {"closed_at": day}} for n, day in closed])
+    client.put_retention("retained", [Rule("closed_at", after_days=30)])
+    client.run_retention("retained")
+    client.put_tenant("models", dim=4)
+    client.reembed("models", model="old", dim=4)
+    client.put_records("models", [record("models", number) for number in range(3)], model="old")
+    client.reembed("models", model="new", dim=2, keep_serving=True)
+    chunks = [{"text": "models word0 first", "vector": [1.0, 0]}]
+    client.put_records("models", [record("models", 0) | {"chunks": chunks, "revision": 2}], model="new")
+
+
+def policies(folder: Path, release: str) -> None:
+    addresses = [f"{sample.HOST}:{port}" for port in sample.PORTS]
+    (folder / "mirror").mkdir()
+    with sample.mirror_at(folder / "mirror"):
+        layout.init_cluster(folder / "cluster", addresses, 2, SETTINGS | {"bundle_mirrors": str(sample.MIRROR)})
+        with sample.running(folder / "cluster") as group, Client(group.client_toml) as client:
+            set_policies(client)
+            until(lambda: client.count_erasures() == client.count_erasures(state="complete"))
+            client.create_snapshot()
+            answers = sample.policies(client)
+            group.stop()
+    (folder / "mirror").rename(folder / "cluster/mirror")
+    (folder / "cluster/answers.json").write_text(json.dumps(answers))
+    pack(folder / "cluster", sample.HERE / f"{release}-policies.tar.xz")
+
+
 if __name__ == "__main__":
-    for make in three_nodes, seven_nodes:
+    for make in three_nodes, seven_nodes, policies:
         with tempfile.TemporaryDirectory() as temporary:
             make(Path(temporary), sys.argv[1])

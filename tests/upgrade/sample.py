@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import shutil
 import tarfile
 from collections.abc import Container, Iterator
 from pathlib import Path
@@ -22,6 +23,7 @@ SEVEN_PORTS = range(9300, 9650, 50)
 RECORDS = {"plain": 120, "spread": 40, "waiting": 4, "left": 3}
 # From 7b6c808b on, a sample also has the tenants `followed`, `quoted` and `outside`.
 FOLLOWED, QUOTED = 7, "my divorce in zanzibar"
+MIRROR = Path("/tmp/efface-sample-mirror")  # the log of a sample of policies names it, as it does the addresses
 
 
 def record(tenant: str, number: int, *subjects: str, edition: str = "first") -> dict:
@@ -63,6 +65,27 @@ def recent(client: Client) -> dict:
     note = client.get_artifact("recent", "note")
     return plain(
         {"records": [[one.id, one.subjects, one.chunks[0].text] for one in records], "note": note and note.text}
+    )
+
+
+def policies(client: Client) -> dict:
+    """All that can be read in a sample of policies."""
+
+    def nearest(model: str, vector: list[float]) -> list[str]:
+        return sorted(hit.record for hit in client.search("models", vector=vector, model=model, k=10).hits)
+
+    info, matched = client.get_tenant("models"), client.match_request(["bea@example.org", "+44 20 7946 0018"])
+    return plain(
+        {
+            "holds": list(client.holds()),
+            "held": {one.id: one.subjects for one in client.scan("held")},
+            "requests": [client.get_request(name) for name in ("DSR-A", "DSR-B", "DSR-C", "DSR-D")],
+            "data": sorted(one.id for one in client.request_data("DSR-B")),
+            "matches": matched.matches,
+            "retention": client.get_retention("retained"),
+            "retained": sorted(one.id for one in client.scan("retained")),
+            "models": [info.model, info.next_model, nearest("old", [1.0, 0, 0, 0]), nearest("new", [1.0, 0])],
+        }
     )
 
 
@@ -108,6 +131,18 @@ def turn_to_restore(release: str) -> Iterator[None]:
     """A restore needs the samples' ports only to be silent, so those of different releases may run at once."""
     with _locked(f"sample-{release}", fcntl.LOCK_EX), _locked("samples", fcntl.LOCK_SH):
         yield
+
+
+@contextlib.contextmanager
+def mirror_at(folder: Path) -> Iterator[None]:
+    """The sample's mirror lies in this folder before and afterwards, and at its own path meanwhile."""
+    with _locked("sample-mirror", fcntl.LOCK_EX):
+        shutil.rmtree(MIRROR, ignore_errors=True)
+        shutil.move(folder, MIRROR)
+        try:
+            yield
+        finally:
+            shutil.move(MIRROR, folder)
 
 
 @contextlib.contextmanager

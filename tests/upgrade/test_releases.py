@@ -20,11 +20,11 @@ from efface.outside import Fields, Purger
 from efface.outside.memory import MemoryStore
 from tests.snapshots.living import checked, erase, until
 from tests.snapshots.test_restore import efface, restored
-from tests.upgrade import sample
+from tests.upgrade import previous, sample
 from tests.upgrade.sample import record
 
 EARLY_RELEASES = ["0.1.0", "e2178d0"]  # with one signing key for all nodes, unsealed slots, and only `exact` tenants
-RELEASES = [*EARLY_RELEASES, "1d888f0", "e656f5a", "7b6c808b", "a36fbb64"]
+RELEASES = [*EARLY_RELEASES, "1d888f0", "e656f5a", "7b6c808b", "a36fbb64", "d807e266"]
 
 
 @pytest.fixture(params=RELEASES)
@@ -53,6 +53,12 @@ def check_certificates(client, folder, certificates):
         assert checked(now, folder) == checked(before, folder)
         assert (now["log"]["index"], now["removed"]) == (before["log"]["index"], before["removed"])
         assert now["completed_at"] == before["completed_at"]
+
+
+def check_version(client, release):
+    """Only the previous release can be put back, so from the others there is nothing to finish."""
+    is_previous = previous.description()["commit"].startswith(release)
+    assert client.cluster().version == (SPOKEN.oldest if is_previous else SPOKEN.newest)
 
 
 def await_own_rotation(group, client, release) -> list[dict]:
@@ -150,7 +156,7 @@ def test_the_cluster_opens_whole_and_goes_on(tmp_path, release, answers):
     assert bool(unsealed_slots(tmp_path)) == is_early
     with sample.running(tmp_path) as group, Client(group.client_toml) as client:
         until(lambda: client.erasure(answers["waiting"]).state == "complete")
-        assert client.cluster().version == SPOKEN.newest, "there is no way back, and so nothing to finish"
+        check_version(client, release)
         assert {"n3", "snapshots"} <= checked(client.certificate(answers["waiting"]), tmp_path).keys()
         certificates = answers["accounts"].pop("certificates")
         answers["accounts"]["audit"][:0] = await_own_rotation(group, client, release)
@@ -232,7 +238,7 @@ def test_its_snapshots_and_bundle_restore_a_cluster(tmp_path, release, answers):
         Client(group.client_toml) as client,
     ):
         until(lambda: client.erasure(answers["waiting"]).state == "complete")
-        assert client.cluster().version == SPOKEN.newest, "there is no way back, and so nothing to finish"
+        check_version(client, release)
         assert as_far_as(answers["contents"], sample.contents(client)) == answers["contents"]
         check_certificates(client, tmp_path, answers["accounts"]["certificates"])
         if "followed" in answers:

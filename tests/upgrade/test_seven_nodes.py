@@ -11,15 +11,18 @@ from tests.snapshots.test_restore import restored
 from tests.upgrade import sample
 from tests.upgrade.test_releases import word_for
 
+SAMPLES = ["a36fbb64-seven", "d807e266-seven"]
+
 
 def give_up(client):
     with contextlib.suppress(Refused, Unavailable):  # until the cluster knows that the shard is lost
         return client.give_up_shard(0)
 
 
+@pytest.mark.parametrize("release", SAMPLES)
 @pytest.mark.parametrize("is_lost_before_the_start", [False, True])
-def test_a_give_up_keeps_the_writes_since_the_snapshot(tmp_path, is_lost_before_the_start):
-    answers = sample.unpack("a36fbb64-seven", tmp_path)
+def test_a_give_up_keeps_the_writes_since_the_snapshot(tmp_path, release, is_lost_before_the_start):
+    answers = sample.unpack(release, tmp_path)
     holders = answers["holders"]
     with sample.running(tmp_path, without=holders if is_lost_before_the_start else ()) as group:
         others = [url for node, url in enumerate(group.urls) if node not in holders]
@@ -35,7 +38,7 @@ def test_a_give_up_keeps_the_writes_since_the_snapshot(tmp_path, is_lost_before_
             assert not client.get_record("recent", "r7") and not client.get_artifact("recent", "note")
 
 
-@pytest.mark.parametrize("release", ["a36fbb64-seven"])
+@pytest.mark.parametrize("release", SAMPLES)
 @pytest.mark.restores
 @pytest.mark.usefixtures("as_the_release_left_it")
 def test_a_restore_keeps_the_writes_since_the_snapshot(tmp_path, release):
