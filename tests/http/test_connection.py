@@ -387,6 +387,20 @@ async def test_a_write_whose_client_has_gone_is_dropped_and_an_erasure_is_not(si
     assert not caplog.records
 
 
+async def test_a_read_ends_when_its_client_has_gone(site):
+    async def list_for_ever(*_):
+        site.service.calls.append(("events",))
+        await asyncio.Event().wait()
+
+    site.service.events = list_for_ever
+    wire = await site.connect()
+    wire.writer.write(request("GET", "/v1/events"))
+    await until(lambda: site.service.calls)
+    wire.writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    wire.writer.transport.abort()
+    await until(lambda: site.server.reply_counts().get(("events", 408)))
+
+
 CHANGES = {
     "a write": padded_write(20),
     "a snapshot's deletion": request("DELETE", "/v1/snapshots/s"),

@@ -11,11 +11,13 @@ import msgspec
 import pytest
 import uvloop
 
+from efface.base.admission import Limit
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.net import connection as link
 from efface.base.net import wire
 from efface.base.net.rpc import ANY, Address, Call
 from efface.base.net.tcp import open_network
+from efface.base.tasks import Signal
 from efface.node.logs import JsonFormatter
 from efface.node.ports import reserve_block
 from tests.set_up import init_any_cluster
@@ -309,3 +311,37 @@ async def test_a_local_socket_of_another_user_is_not_spoken_to(rig, monkeypatch)
         await caller.call(neighbour, Ask(), 10)
     await asyncio.sleep(2 * link.RETRY_AFTER_S)
     assert await caller.call(neighbour, Ask(), 10) == 7
+
+
+class LargeRead(Call[int]):
+    limit_of_line = Limit("large reads", places=1, patience_s=60)
+
+
+@pytest.mark.parametrize("how", ["times out", "is cancelled", "loses its connection"])
+@on_uvloop
+async def test_a_large_read_ends_when_its_caller_has_gone_and_no_other_call_does(rig, how):
+    caller, peer = await rig.pair()
+    began, ended, changed = [], [], Signal()
+
+    async def work(call):
+        began.append(type(call))
+        changed.notify()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            ended.append(type(call))
+            changed.notify()
+
+    await eventually(caller)
+    peer.handle(LargeRead, work)
+    peer.handle(Ask, work)
+    replies = [caller.call(PEER, kind(), 0.5 if how == "times out" else 60) for kind in (Ask, LargeRead)]
+    await changed.until(lambda: len(began) == 2, 30, "they never began")
+    if how == "is cancelled":
+        for reply in replies:
+            reply.cancel()
+    elif how == "loses its connection":
+        await caller.close()
+    await asyncio.gather(*replies, return_exceptions=True)
+    await changed.until(lambda: ended, 30, "the read goes on")
+    assert ended == [LargeRead]

@@ -59,6 +59,7 @@ class Wires:
         self.slow_links: list[SlowLink] = []
         self.loss = self.lateness = 0.0  # shares of the messages between nodes
         self.digest = 0  # of every call so far, with its time
+        self.cancellable: dict[Answer, asyncio.Future[Any]] = {}  # the calls that end when their caller has gone
 
     def is_cut(self, sender: Address, to: Address) -> bool:
         return sender.node != to.node and any(cut(sender, to) for cut in self.cuts)
@@ -82,6 +83,10 @@ class Wires:
         else:
             delay_s += self._latency_s * (0.2 + chance() ** 4 * 4)
         self.loop.call_later(delay_s, arrive, context=self.process.context)
+
+    def cancel(self, answer: Answer) -> None:
+        if work := self.cancellable.get(answer):
+            work.cancel()
 
     def deliver(
         self, era: int, sender: Address, to: Address, kind: type[Call[Any]], body: bytes, answer: Answer
@@ -159,6 +164,13 @@ class Endpoint:
             delay_s += wires.held_s(self.me, to, len(body))
         timer = loop.call_later(timeout_s, settle, wire.UNAVAILABLE, _TIMED_OUT, context=context)
         wires.carry(self.me, to, partial(wires.deliver, self.era, self.me, to, kind, body, answer), delay_s)
+
+        def cancel_if_unanswered(_: object) -> None:
+            if reply.cancelled() or reply.exception():
+                wires.carry(self.me, to, partial(wires.cancel, answer))
+
+        if kind.limit_of_line:
+            reply.add_done_callback(cancel_if_unanswered)
         return reply
 
     def receive(self, sender: Address, kind: type[Call[Any]], body: bytes, answer: Answer) -> None:
@@ -168,7 +180,9 @@ class Endpoint:
                 answer(outcome, answered)
 
         peer = None if sender.node == self.me.node else sender.node
-        self._handlers.take(wire.codec(kind).code, body, peer, answer_if_alive)
+        if work := self._handlers.take(wire.codec(kind).code, body, peer, answer_if_alive):
+            self._wires.cancellable[answer] = work
+            work.add_done_callback(lambda _: self._wires.cancellable.pop(answer))
 
 
 _NOT_LISTENING = wire.encode("cannot connect")

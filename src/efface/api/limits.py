@@ -71,6 +71,7 @@ REQUEST_MATCHES = 1000  # their erasures share one entry of the log
 
 # Legal holds, in one tenant
 HOLDS = 1000
+HOLDS_LISTED = 50_000  # ids in the `held_by` of all targets of one reply
 DEFERRALS = 100_000  # each target counts once for each reference
 
 # Stores outside the cluster

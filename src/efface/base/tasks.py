@@ -241,6 +241,13 @@ async def together(*work: Coroutine[Any, Any, object]) -> None:
             group.start(one)
 
 
+async def results_of(work: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
+    """Side by side. The first failure cancels the rest, since nobody would take their results."""
+    async with TaskGroup() as group:
+        tasks = list(map(group.start, work))
+    return [task.result() for task in tasks]
+
+
 def lasting(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
     """A task that nobody awaits. If it ends uncancelled, the event loop is told, which ends a node's process."""
 

@@ -1,13 +1,20 @@
 """Calls about erasures: from a coordinator to its node's stores and caches, and from serving processes to it."""
 
-from typing import Any, ClassVar, Generic
+from collections.abc import Hashable
+from typing import Annotated, Any, ClassVar, Generic
 
 from msgspec import field
 
 from efface.api import schemas as s
 from efface.api.periods import Span
+from efface.base.admission import Limit
 from efface.base.net.rpc import Call, Reply
+from efface.base.versions import since
 from efface.proof.custody import Clean, PurgeTask
+
+ROWS = Limit("lists of erasures", places=10_000, patience_s=4.0)  # a place is a row
+LEAST_ROWS = 50  # what a call costs beside its rows
+_Among = Annotated[tuple[bytes, ...] | None, since(8, is_hint=True)]  # tenants, or else all
 
 
 class PurgeAndVerify(Call[Clean]):
@@ -45,6 +52,19 @@ class ToLedger(Call[Reply], Generic[Reply]):
     tenant: bytes | None  # the only tenant that the asker may see
 
 
+class ReadRows(ToLedger[Reply], Generic[Reply]):
+    """A read whose cost grows with its rows. No erasure waits for one."""
+
+    limit_of_line = ROWS
+
+    @property
+    def rows(self) -> int:
+        return ROWS.places
+
+    def place_in_line(self) -> tuple[Hashable, int]:
+        return self.tenant, max(self.rows, LEAST_ROWS)
+
+
 class GetStates(ToLedger[list[tuple[s.State, bool | None]]]):
     """Each one's state and, if it is complete, whether it found anything."""
 
@@ -52,10 +72,11 @@ class GetStates(ToLedger[list[tuple[s.State, bool | None]]]):
 
 
 class FindUnfinished(ToLedger[list[bytes]]):
-    """The tenants with an unfinished erasure, from before that position, of a subject who may have had aliases."""
+    """One tenant, if any has an unfinished erasure from before that position of a subject who may have had aliases."""
 
     since: ClassVar[int] = 7
     before: int
+    among: _Among = None
 
 
 class MayHaveLost(ToLedger[tuple[bool, int | None]]):
@@ -72,9 +93,13 @@ class GetErasure(ToLedger[s.Erasure]):
     erasure: bytes
 
 
-class FindErasures(ToLedger[list[s.Erasure | None]]):
+class FindErasures(ReadRows[list[s.Erasure | None]]):
     targets: list[bytes]
     whole: bytes  # the id that the erasure of their tenant would have
+
+    @property
+    def rows(self) -> int:
+        return len(self.targets)
 
 
 class GetCertificate(ToLedger[dict[str, Any]]):
@@ -82,37 +107,53 @@ class GetCertificate(ToLedger[dict[str, Any]]):
     in_case: bool = False
 
 
-class GetCaseLists(ToLedger[list[dict[str, Any]]]):
+class GetCaseLists(ReadRows[list[dict[str, Any]]]):
     reference: str
 
 
-class ListErasures(ToLedger[s.Erasures]):
+class ListErasures(ReadRows[s.Erasures]):
     state: s.State | None
     reference: str | None
     cursor: str | None
     limit: int
     span: Span = (None, None)
 
+    @property
+    def rows(self) -> int:
+        return self.limit
 
-class GetEvents(ToLedger[s.Events]):
+
+class GetEvents(ReadRows[s.Events]):
     cursor: str | None
     limit: int
 
+    @property
+    def rows(self) -> int:
+        return self.limit
 
-class GetAuditTrail(ToLedger[s.AuditTrail]):
+
+class GetAuditTrail(ReadRows[s.AuditTrail]):
     sealed_tenant: bytes | None  # the same, which may have no data yet
     cursor: str | None
     limit: int
     span: Span = (None, None)
+
+    @property
+    def rows(self) -> int:
+        return self.limit
 
 
 class GetProofHead(ToLedger[dict[str, Any]]):
     pass
 
 
-class GetHeads(ToLedger[s.Heads]):
+class GetHeads(ReadRows[s.Heads]):
     cursor: int
     limit: int
+
+    @property
+    def rows(self) -> int:
+        return self.limit
 
 
 class GetConsistency(ToLedger[dict[str, Any]]):

@@ -13,9 +13,10 @@ from typing import TypeVar
 
 from msgspec import UNSET
 
+from efface.base.admission import Limit
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call
-from efface.base.tasks import attempt, paced
+from efface.base.tasks import attempt, now_s, paced
 from efface.cluster.control import signers
 from efface.cluster.control.follower import StateFollower
 from efface.erasure.ledger import Ledger
@@ -36,6 +37,8 @@ class Cosign(Call[SignedHead]):
 
 
 class CosignList(Call[SignedList]):
+    limit_of_line = Limit("lists of cases", places=4, patience_s=ASK_S / 2)
+
     position: int
     reference: str
     tenant: bytes | None
@@ -71,10 +74,12 @@ class Cosigner:
 
     async def case_lists(self, reference: str, tenant: bytes | None) -> list[SignedList]:
         """As this node signs it, and another if that is needed."""
+        began_s = now_s()
         own = await self._sign_list(call := CosignList(self._state.position, reference, tenant, self._env.wall_ms()))
         if self._signs_alone():
             return [own]
-        return [own, await self._first_to_sign(call, lambda other: other.case == own.case)]
+        work_s = now_s() - began_s
+        return [own, await self._first_to_sign(call, lambda other: other.case == own.case, 2 * work_s)]
 
     async def _sign_list(self, call: CosignList) -> SignedList:
         await self._follower.reach(call.position)
@@ -106,7 +111,8 @@ class Cosigner:
         is_endorsed = admission is not None and signed.endorsement == admission.for_certificates.endorsement.hex()
         return is_endorsed and signed.node not in self._unfit()
 
-    async def _first_to_sign(self, call: Call[S], agrees: Callable[[S], bool]) -> S:
+    async def _first_to_sign(self, call: Call[S], agrees: Callable[[S], bool], work_s: float = 0.0) -> S:
+        """The time for the work itself must not pass for a node's silence."""
         passed_over = {self._env.node, *self._unfit()}
         others = [name for name in self._state.admissions.members if name not in passed_over]
         last = self._latest and self._latest.node
@@ -115,9 +121,10 @@ class Cosigner:
         try:
             while others or asked:
                 for name in others[:count]:
-                    asked.append(asyncio.ensure_future(attempt(self._ask(name, call))))
+                    asked.append(asyncio.ensure_future(attempt(self._ask(name, call, work_s))))
                 others, count = others[count:], 2 * count
-                await asyncio.wait(asked, timeout=HEDGE_S if others else None, return_when=asyncio.FIRST_COMPLETED)
+                wait_s = HEDGE_S + work_s if others else None
+                await asyncio.wait(asked, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 for done in [one for one in asked if one.done()]:
                     asked.remove(done)
                     if (signed := done.result()) and self._counts(signed) and agrees(signed):
@@ -127,5 +134,5 @@ class Cosigner:
                 pending.cancel()
         raise Unavailable("a certificate needs the signatures of two nodes, and no other node that stays gives one now")
 
-    async def _ask(self, node: str, call: Call[S]) -> S:
-        return await self._env.net.call(Address(node, "coordinator"), call, ASK_S)
+    async def _ask(self, node: str, call: Call[S], work_s: float) -> S:
+        return await self._env.net.call(Address(node, "coordinator"), call, ASK_S + work_s)

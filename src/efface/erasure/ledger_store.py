@@ -51,6 +51,14 @@ CREATE INDEX IF NOT EXISTS repeats_by_erasure ON repeats (erasure);
 CREATE TABLE IF NOT EXISTS proofs (id INTEGER PRIMARY KEY, shards_and_custodians BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS events (id INTEGER PRIMARY KEY, batch INTEGER NOT NULL, state INTEGER NOT NULL, at_ms INTEGER NOT NULL);
 """  # noqa: E501
+# An index on a column of another table. The trigger keeps it whole under release 0.4.0 too, if a node is put back.
+_EVENTS_BY_TENANT = """
+CREATE TABLE events_by_tenant (of_tenant BLOB NOT NULL, event INTEGER NOT NULL, PRIMARY KEY (of_tenant, event)) WITHOUT ROWID;
+INSERT INTO events_by_tenant SELECT tenant, events.id FROM events JOIN batches ON batches.id = batch ORDER BY 1, 2;
+CREATE TRIGGER index_event AFTER INSERT ON events BEGIN
+    INSERT INTO events_by_tenant SELECT tenant, new.id FROM batches WHERE id = new.batch;
+END;
+"""  # noqa: E501
 
 decode_proof = msgspec.msgpack.Decoder(tuple[list[int], list[Custodian]]).decode
 
@@ -108,6 +116,9 @@ class LedgerStore:
         for column in "records", "at_least":  # the first counts distinct ones, where `removed` counts copies
             if not db.execute("SELECT 1 FROM pragma_table_info('erasures') WHERE name = ?", (column,)).get:
                 db.execute(f"ALTER TABLE erasures ADD COLUMN {column} INTEGER")
+        if not db.table_exists("main", "events_by_tenant"):
+            with db:
+                db.execute(_EVENTS_BY_TENANT)
         self.merkle, self.audit = MerkleLog(db), AuditTrail(db)
         self.proofs = PackedRows(db, "proofs", "shards_and_custodians")
         self.proofs.create_blocks()

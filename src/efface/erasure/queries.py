@@ -23,6 +23,7 @@ from efface.erasure.cursors import Cursors
 from efface.erasure.ledger import Ledger
 from efface.erasure.ledger_store import CASE, COMPLETE, ITS_BATCH, STATES, counts_by_kind, decode_proof, folding
 from efface.erasure.periods import within
+from efface.erasure.unfinished import Unfinished
 from efface.gate.witness import Announcer
 from efface.proof import certificate
 from efface.proof.completion import Completion, Custodian
@@ -37,6 +38,7 @@ ROWS_A_STEP = 64
 _EVENT_SHIFT = 14  # a batch has at most 10,000 erasures
 _LAST = 1 << 62
 _HEADS_A_PAGE = 200
+_OWN_EVENTS = "events_by_tenant CROSS JOIN events ON of_tenant = :tenant AND events.id = event"
 _SHOWING_STATES = calls.GetErasure | calls.FindErasures | calls.ListErasures | calls.GetEvents
 
 
@@ -97,7 +99,7 @@ class StatusQueries:
         self._event_cursors = Cursors("events", self._event_at)
         self._env.net.handle(calls.MayHaveLost, self._may_have_lost)
         self._answer(calls.GetStates, self._states)
-        self._answer(calls.FindUnfinished, self._unfinished)
+        self._answer(calls.FindUnfinished, Unfinished(ledger.book, follower.state).find)
         self._answer(calls.TookRecords, lambda call: {each: self._took_records(each) for each in call.erasures})
         self._answer(calls.GetErasure, self._get)
         self._answer(calls.FindErasures, self._find_each)
@@ -180,13 +182,6 @@ class StatusQueries:
     def _states(self, call: calls.GetStates) -> list[tuple[s.State, bool | None]]:
         rows = (self._find(erasure, None) for erasure in call.erasures)
         return [(STATES[row.state], self._found(row)) for row in rows]
-
-    def _unfinished(self, call: calls.FindUnfinished) -> list[bytes]:
-        query = """SELECT tenant, max(position) FROM batches INDEXED BY open_batches WHERE state < 3 AND position < ?
-            AND EXISTS (SELECT 1 FROM erasures WHERE number >= id AND number < id + count AND kind = ?)
-            GROUP BY tenant"""
-        rows: Any = self._db.execute(query, (call.before, c.TARGET_KINDS.index("subject")))
-        return [tenant for tenant, last in rows if last > self._state.aliased_at.get(tenant, last)]
 
     def _found(self, row: Row) -> bool | None:
         shards, counts = self._state.tenants[row.tenant].shards, [*row.counts.values(), row.records or 0]
@@ -390,12 +385,12 @@ class StatusQueries:
         """The cursor names an event of a batch, and how many of the batch's erasures have been shown."""
         last = self._event_cursors.number_in(call.cursor)
         event, shown = divmod(last, 1 << _EVENT_SHIFT)
+        events_of, its_id = (_OWN_EVENTS, "event") if call.tenant else ("events", "events.id")
         rows: list[Any] = self._db.execute(
-            "SELECT events.id, number - batch + 1, digest, tenant, events.state, at_ms, number, reference FROM events"
-            " CROSS JOIN batches ON batches.id = batch"
+            "SELECT events.id, number - batch + 1, digest, tenant, events.state, at_ms, number, reference"
+            f" FROM {events_of} CROSS JOIN batches ON batches.id = batch"
             " CROSS JOIN erasures ON number >= batch + iif(events.id = :event, :shown, 0) AND number < batch + count"
-            " WHERE events.id >= :event AND (:tenant IS NULL OR tenant = :tenant)"
-            " ORDER BY events.id, number LIMIT :limit",
+            f" WHERE {its_id} >= :event ORDER BY {its_id}, number LIMIT :limit",
             {"event": event, "shown": shown, "tenant": call.tenant, "limit": call.limit},
         ).fetchall()
         events, size = list[s.Event](), 0

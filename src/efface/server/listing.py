@@ -2,9 +2,7 @@
 
 import asyncio
 from bisect import bisect_right
-from collections.abc import Coroutine
 from functools import cached_property, partial
-from typing import Any, TypeVar, cast
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -13,14 +11,12 @@ from efface.api import limits
 from efface.api import schemas as s
 from efface.base.digests import DIGEST_BYTES
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import now_s, paced
+from efface.base.tasks import now_s, paced, results_of
 from efface.cluster.control.model import SLOTS, Tenant
 from efface.erasure.cursors import bad_cursor
 from efface.server.front import Front
 from efface.shard.routing import across_moves
 from efface.shard.scanning import PLACES_A_SLOT, CountRecords, ScanRange, Vectors
-
-T = TypeVar("T")
 
 PAGE_S = 1.0  # after which a page ends, however few records have passed its filter
 PAGE_BYTES = 8 << 20  # and the rest of the last step's
@@ -81,7 +77,7 @@ class Listing(Front):
         tenants: list[s.TenantSize] = []
         for first in range(0, min(len(names), request.limit), COUNTS_AT_ONCE):
             some = names[first : min(first + COUNTS_AT_ONCE, request.limit)]
-            tenants += filter(None, await _all([self._size_of(name, at) for name in some]))
+            tenants += filter(None, await results_of([self._size_of(name, at) for name in some]))
         is_cut = len(names) > request.limit
         return s.Tenants(tenants, self._cursor(b"tenants", names[-2].encode()) if is_cut else None)
 
@@ -91,7 +87,7 @@ class Listing(Front):
         counts = await across_moves(
             self.follower,
             known,
-            lambda: _all([self.readers.read(at, shard, CountRecords, key) for shard in known.shards]),
+            lambda: results_of([self.readers.read(at, shard, CountRecords, key) for shard in known.shards]),
         )
         return s.TenantSize(name, *map(sum, zip(*counts, strict=True)))
 
@@ -107,12 +103,3 @@ class Listing(Front):
         if not opened.startswith(listed):
             raise bad_cursor()
         return opened.removeprefix(listed)
-
-
-async def _all(work: list[Coroutine[Any, Any, T]]) -> list[T]:
-    """Side by side. The first failure is raised once all have ended, so that none is left running."""
-    results = await asyncio.gather(*work, return_exceptions=True)
-    for result in results:
-        if isinstance(result, BaseException):
-            raise result
-    return cast("list[T]", results)

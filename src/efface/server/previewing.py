@@ -7,16 +7,17 @@ from typing import Any, TypeVar
 
 from msgspec import UNSET
 
+from efface.api import limits
 from efface.api import schemas as s
 from efface.api.limits import LEFT_LISTED
 from efface.base.aliases import AliasDigests, alias_digest
 from efface.base.digests import DIGEST_BYTES, Named
-from efface.base.errors import Refused, Unavailable
+from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.hidden_records import hidden_key
 from efface.base.near import sought_forms, sought_in_text
 from efface.base.net.rpc import Address, Call
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import attempt, attempt_all_for_client, paced
+from efface.base.tasks import attempt, paced, results_of
 from efface.cluster.control.guards import LATEST
 from efface.cluster.control.model import Tenant
 from efface.erasure.calls import MayHaveLost, TookRecords
@@ -61,12 +62,14 @@ class Previewing(Front):
         return reaches
 
     async def held_by(self, key: bytes, digests: list[bytes], but: bytes = b"") -> dict[bytes, list[str]]:
-        """The ids of the holds of each target whose erasure must be deferred."""
+        """The ids of the holds of each target whose erasure must be deferred, or of its share of `HOLDS_LISTED`."""
         found, active = dict[bytes, list[str]](), self.state.holds.active
-        if key in active:
+        if key in active and digests:
+            most = max(1, limits.HOLDS_LISTED // len(digests))
             async for some in paced(digests, 4 * TARGETS_A_STEP):
                 held = self.tombstones.guards.held_by(self.state, key, some, LATEST, but)
-                found |= {digest: sorted(active[key][hold].id for hold in holds) for digest, holds in held.items()}
+                for digest, holds in held.items():
+                    found[digest] = sorted(active[key][hold].id for hold in holds[:most])
         return found
 
     def _question(self, tenant: bytes, target: s.Target) -> calls.Question:
@@ -259,12 +262,14 @@ class Previewing(Front):
     async def _ask_each(
         self, at: ReadIndex, shards: Sequence[int], kind: Callable[..., Call[T]], *fields: Any
     ) -> list[T]:
-        answers = await attempt_all_for_client(
-            self.readers.read(at, shard, kind, *fields, timeout_s=PREVIEW_S) for shard in shards
-        )
-        if None in answers:
-            raise Unavailable("a shard of this tenant cannot answer now, and a preview is never partial")
-        return [answer for answer in answers if answer is not None]
+        try:
+            return await results_of(
+                self.readers.read(at, shard, kind, *fields, timeout_s=PREVIEW_S) for shard in shards
+            )
+        except (Overloaded, Internal):
+            raise
+        except Unavailable:
+            raise Unavailable("a shard of this tenant cannot answer now, and a preview is never partial") from None
 
 
 def _listed(ids: Iterable[str], lists: bool) -> list[str] | None:

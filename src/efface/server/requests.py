@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
 from itertools import chain
 from typing import TypeVar, get_args
 
@@ -11,16 +11,17 @@ import msgspec
 from efface.api import limits
 from efface.api import requests as r
 from efface.api import schemas as s
+from efface.base.admission import Admission, Limit
 from efface.base.aliases import AliasDigests, contact_in
 from efface.base.digests import unpack
-from efface.base.errors import Refused, Unavailable
+from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.hidden_records import hidden_key
 from efface.base.near import sought_forms
 from efface.base.net.rpc import Call
 from efface.base.read_index import ReadIndex
 from efface.base.references import ReferenceText
 from efface.base.spellings import names_several
-from efface.base.tasks import attempt, attempt_all_for_client, now_s, paced
+from efface.base.tasks import attempt, attempt_all_for_client, now_s, paced, results_of
 from efface.cluster.control import commands as c
 from efface.cluster.control.requests import TAKEN, Logged
 from efface.erasure.calls import FindUnfinished, GetStates
@@ -32,15 +33,20 @@ from efface.server.naming import several_people
 from efface.server.noting import WRITE_WAIT_S
 from efface.server.previewing import TARGETS_A_STEP
 from efface.shard.calls import ListNear, Question
-from efface.shard.matching import CountRecordsOf, Found, MatchSubjects
+from efface.shard.matching import CountRecordsOf, Found, MatchSubjects, only_tenant
 from efface.shard.routing import MOVED_S, ask_primary
 from efface.shard.writes.aliases import SetAliases
 
 T = TypeVar("T")
 
-ANSWER_S, HEDGE_S = 5.0, 0.5  # besides the time for its looks, which must not pass for a replica's silence
+ANSWER_S = 5.0  # besides the time for its looks
 TENANT_S, LOOK_S = 30e-6, 10e-6  # for each tenant, and for each id in it. A busy core takes half of that
 NAMES_A_STEP = 32
+# They leave half of the urgent allowance (server/http/capacity.py) to plain erasures.
+UNDER_WAY = Limit("privacy requests", places=256, patience_s=0.0)
+# A match needs every shard's answer, so it waits here, where a refusal wastes none. A place is a millisecond of looks.
+MATCHING = Limit("matches", places=1000, patience_s=5.0)
+LEAST_MATCH_MS = 60
 TENANTS_AT_ONCE = 16
 
 
@@ -107,7 +113,17 @@ class Requests(Erasing):
             await attempt(self.until_noted(note, WRITE_WAIT_S))
         return r.AliasesResult("erased")
 
+    @cached_property
+    def _request_lines(self) -> dict[Limit, Admission]:
+        return {limit: Admission(limit) for limit in (UNDER_WAY, MATCHING)}
+
     async def create_request(self, grant: s.Grant, request: r.NewRequest, at: ReadIndex) -> r.RequestStatus | r.Matches:
+        async with self._request_lines[UNDER_WAY].place(grant.tenant):
+            return await self._answer_request(grant, request, at)
+
+    async def _answer_request(
+        self, grant: s.Grant, request: r.NewRequest, at: ReadIndex
+    ) -> r.RequestStatus | r.Matches:
         listed = [grant.tenant] if grant.tenant else None if request.tenants == "*" else sorted(set(request.tenants))
         _check_subjects(request.subjects, is_one_tenant=len(listed or ()) == 1)
         _check_id(request.id, request.subjects)
@@ -151,7 +167,7 @@ class Requests(Erasing):
         counts = await self._count_records(at, matches), len(matched.near), unknown
         opened = opening(matches, *counts, self._may_have_missed(keys))
         if opened.kind == "erasure" and matches:
-            opened.awaits = await self._with_unfinished_erasures(keys)
+            opened.awaits = self._awaited_tenants(keys)
         erasures = await self._erasures(opened, matched, request.subjects) if opened.kind == "erasure" else []
         await self.log_erasures(erasures, opened)
 
@@ -164,19 +180,20 @@ class Requests(Erasing):
         if matched.count > limits.REQUEST_MATCHES:
             raise _too_many()
 
-    async def _with_unfinished_erasures(self, keys: list[bytes] | None) -> tuple[bytes, ...] | None:
-        """A subject's aliases go when she is blocked, so nobody can tell whether a requested id was among them."""
-        if not self.state.aliased_at or (keys is not None and self.state.aliased_at.keys().isdisjoint(keys)):
-            return ()
-        found = set(await self.ask_coordinator(FindUnfinished(self.state.position, None, self.state.position + 1)))
-        awaited = sorted(found if keys is None else found.intersection(keys))
+    def _awaited_tenants(self, keys: list[bytes] | None) -> tuple[bytes, ...] | None:
+        """Those whose earlier erasures must complete first, or None for all.
+
+        A subject's aliases go when she is blocked, so nobody can tell whether a requested id was among them.
+        """
+        if keys is None:
+            return None if self.state.aliased_at else ()
+        awaited = sorted(filter(self.state.aliased_at.__contains__, keys))
         return tuple(awaited) if len(awaited) <= limits.REQUEST_MATCHES else None
 
     async def _awaits_erasures(self, logged: Logged) -> bool:
         if (awaited := logged.request.awaits) == ():
             return False
-        found = await self.ask_coordinator(FindUnfinished(self.state.position, None, logged.position))
-        return bool(found) if awaited is None else not set(awaited).isdisjoint(found)
+        return bool(await self.ask_coordinator(FindUnfinished(self.state.position, None, logged.position, awaited)))
 
     async def _keys_of(self, listed: list[str] | None) -> tuple[list[bytes] | None, int]:
         """Of the listed tenants that have held data, and how many have not."""
@@ -194,11 +211,14 @@ class Requests(Erasing):
         """One call to each shard. Only the tenants of which a range has moved meanwhile are asked for again."""
         matched, deadline_s = _Matched(), now_s() + MOVED_S
         while keys is None or keys:
-            ranges_at = self.state.position
-            asked = dict.fromkeys(range(len(self.state.shards))) if keys is None else self._by_shard(keys)
             work_s = len(self.state.tenants if keys is None else keys) * (TENANT_S + LOOK_S * len(subjects))
-            fields = {shard: (ranges_at, subjects, its) for shard, its in asked.items()}
-            answers = await self._ask_about_people(at, MatchSubjects, fields, work_s)
+            async with self._request_lines[MATCHING].place(
+                only_tenant(keys), max(round(1000 * work_s), LEAST_MATCH_MS)
+            ):
+                ranges_at = self.state.position
+                asked = dict.fromkeys(range(len(self.state.shards))) if keys is None else self._by_shard(keys)
+                fields = {shard: (ranges_at, subjects, its) for shard, its in asked.items()}
+                answers = await self._ask_about_people(at, MatchSubjects, fields, work_s)
             moved = {key for answer in answers for key in answer.moved}
             await self.follower.reach(max(answer.position for answer in answers))
             for answer in answers:
@@ -245,12 +265,16 @@ class Requests(Erasing):
     async def _ask_about_people(
         self, at: ReadIndex, kind: Callable[..., Call[T]], fields: Mapping[int, tuple[object, ...]], work_s: float = 0.0
     ) -> list[T]:
-        read = partial(self.readers.read, timeout_s=ANSWER_S + 2 * work_s, hedge_s=HEDGE_S + work_s)
-        answers = await attempt_all_for_client(read(at, shard, kind, *its) for shard, its in fields.items())
-        if None in answers:
-            silent = [str(shard) for shard, answer in zip(fields, answers, strict=True) if answer is None]
-            raise Unavailable(f"shard {', '.join(silent)} cannot say now whether it has a match, so nothing was logged")
-        return [answer for answer in answers if answer is not None]
+        async def ask(shard: int) -> T:
+            try:
+                return await self.readers.read(at, shard, kind, *fields[shard], timeout_s=ANSWER_S + 2 * work_s)
+            except (Overloaded, Internal):
+                raise
+            except Unavailable:
+                problem = f"shard {shard} cannot say now whether it has a match"
+                raise Unavailable(f"{problem}, so nothing was logged") from None
+
+        return await results_of(map(ask, fields))
 
     async def _count_records(self, at: ReadIndex, matches: dict[bytes, bytes]) -> int:
         """Only now is it known whose alias an id is, and her records may lie on other shards than that alias."""

@@ -1,6 +1,6 @@
 """Finds the subjects whom a privacy request names, in all of a shard's tenants at once (journal/requests.md)."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Hashable
 from functools import partial
 from itertools import islice
 from typing import ClassVar
@@ -19,7 +19,7 @@ from efface.engine.table_rows import NOT_ALIVE, RECORD
 from efface.engine.traces import near_tag
 from efface.engine.view import View
 from efface.gate.gate import carried
-from efface.shard import calls
+from efface.shard import calls, lines
 from efface.shard.near import alias_owners, near_aliases, near_ids
 from efface.shard.replica import Replica
 from efface.shard.routing import owners_of
@@ -48,15 +48,25 @@ class Matched(Struct, array_like=True):
 
 class MatchSubjects(calls.ToShard[Matched]):
     since: ClassVar[int] = 7
+    limit_of_line = lines.MATCHES
     ranges_at: int  # the position of the ranges by which all shards answer
     subjects: list[str]
     tenants: list[bytes] | None  # None for all
+
+    def place_in_line(self) -> tuple[Hashable, int]:
+        return only_tenant(self.tenants), 1
+
+
+def only_tenant(tenants: list[bytes] | None) -> bytes | None:
+    """The requests of one tenant take turns with those of the others, and with all wider ones together."""
+    return tenants[0] if tenants and len(tenants) == 1 else None
 
 
 class CountRecordsOf(calls.ToShard[int]):
     """How many living records name these subjects, who are by tenant. A move meanwhile may cause a miscount."""
 
     since: ClassVar[int] = 7
+    limit_of_line = lines.LOOK_UPS
     subjects: dict[bytes, bytes]
 
 

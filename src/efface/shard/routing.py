@@ -14,8 +14,9 @@ from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Internal, Overloaded, Refused, Unavailable
 from efface.base.latency import Budget, Latencies
 from efface.base.net.rpc import ANY, Address, Call
+from efface.base.notices import Knock
 from efface.base.read_index import ReadIndex
-from efface.base.tasks import now_s
+from efface.base.tasks import attempt, now_s
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.model import Tenant
 from efface.gate.witness import Witness
@@ -28,6 +29,7 @@ NEW_PRIMARY_S = 5.0
 LATE_S = 1.0
 READ_S = 3.0
 HEDGE_S = 0.15  # then the silent replica is shunned, and one that is not is asked in any case
+SILENT_S = 0.5  # for a replica that is at a large read to answer a knock
 SAVED_HEDGES = 64  # of the earlier ones, beyond a tenth of the calls
 SHUN_S = 3.0
 PROBE_S = 1.0
@@ -204,9 +206,13 @@ class Readers:
         self._shunned[node] = now_s() + SHUN_S
 
     async def ask(
-        self, shard: int, send: Callable[[str], Awaitable[T]], light_kind: object = None, hedge_s: float = HEDGE_S
+        self, shard: int, send: Callable[[str], Awaitable[T]], light_kind: object = None, is_large: bool = False
     ) -> T:
-        """A call of a light kind goes to a second replica as soon as it is late for that kind, within a budget."""
+        """A call of a light kind goes to a second replica as soon as it is late for that kind, within a budget.
+
+        A large one goes on only from a replica that fails or is silent, and not from one that is slow or has too much
+        to do. Otherwise a slow answer would add load.
+        """
         asked: dict[asyncio.Future[T], str] = {}
         untried = self.candidates(shard)
         failure = Unavailable(f"no replica of shard {shard} may answer now")
@@ -217,12 +223,16 @@ class Readers:
                     asked[sent := asyncio.ensure_future(send(node))] = node
                     if light_kind and untried and len(asked) == 1 and await self._is_late(light_kind, node, sent):
                         continue
-                await asyncio.wait(asked, timeout=hedge_s if untried else None, return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait(asked, timeout=HEDGE_S if untried else None, return_when=asyncio.FIRST_COMPLETED)
+                if is_large and untried:
+                    await self._while_at_work(shard, asked)
                 for reply in [reply for reply in asked if reply.done()]:
                     node = asked.pop(reply)
                     try:
                         return reply.result()
                     except Unavailable as refusal:
+                        if is_large and isinstance(refusal, Overloaded):
+                            raise
                         failure = failure if isinstance(failure, Internal) else refusal
                         self.shun(node)
                 for node in asked.values():
@@ -232,6 +242,21 @@ class Readers:
             for reply in asked:
                 if not reply.cancel() and not reply.cancelled():
                     reply.exception()
+
+    async def _while_at_work(self, shard: int, asked: dict[asyncio.Future[T], str]) -> None:
+        """Returns once a call has ended, or the store process that was asked last does not answer a knock."""
+        store = self._env.store_of(next(reversed(asked.values())), shard)
+
+        async def knock_until_silent() -> None:
+            while await attempt(self._env.detours.call(store, Knock(), SILENT_S)):
+                await asyncio.sleep(SILENT_S)
+
+        if not any(reply.done() for reply in asked):
+            silence: asyncio.Future[Any] = asyncio.ensure_future(knock_until_silent())
+            try:
+                await asyncio.wait([*asked, silence], return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                silence.cancel()
 
     def _may_hedge_to(self, node: str) -> bool:
         """If that one has been slow too, perhaps all are overloaded, and a copy of every read would keep them so."""
@@ -251,7 +276,6 @@ class Readers:
         kind: Callable[..., Call[T]],
         *fields: Any,
         timeout_s: float = READ_S,
-        hedge_s: float = HEDGE_S,
     ) -> T:
         env, call = self._env, kind(shard, max(at.position, self._state.position), *fields)
         try:
@@ -259,8 +283,10 @@ class Readers:
                 shard,
                 lambda node: env.detours.call(env.store_of(node, shard), call, timeout_s),
                 kind if kind in LIGHT else None,
-                hedge_s,
+                call.limit_of_line is not None,
             )
+        except Overloaded:
+            raise
         except Unavailable:
             for node in self._state.shards[shard].trusted:
                 env.detours.doubt(env.store_of(node, shard), self._state.members)

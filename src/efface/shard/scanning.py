@@ -20,7 +20,7 @@ from efface.cluster.control.ranges import slots_owned
 from efface.engine.search import meta_test
 from efface.engine.slice import size_of
 from efface.engine.view import View
-from efface.shard import calls
+from efface.shard import calls, lines
 from efface.shard.reads import stored_record
 from efface.shard.writes.updates import body_of
 
@@ -52,6 +52,8 @@ class ScanRange(calls.ReadRanges[Scanned]):
 
 class CountRecords(calls.ReadRanges[tuple[int, int]]):
     """The living records that the shard owns, and their chunks."""
+
+    limit_of_line = lines.COUNTS
 
 
 def nothing_scanned(_: ScanRange) -> Scanned:

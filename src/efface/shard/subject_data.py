@@ -12,7 +12,7 @@ from efface.base.items import Item
 from efface.base.tasks import paced
 from efface.engine.lineage.encoding import Numbers
 from efface.engine.view import View
-from efface.shard import calls
+from efface.shard import calls, lines
 from efface.shard.forecast import with_ancestor
 from efface.shard.matching import living_rows, own_records
 from efface.shard.reads import get_artifact
@@ -38,6 +38,7 @@ class ReadData(calls.ReadRanges[Data]):
     """Their records, and the artifacts that name them or descend from what does, in order of place."""
 
     since: ClassVar[int] = 7
+    limit_of_line = lines.PREVIEWS
     subjects: bytes
     first: int
     limit: int

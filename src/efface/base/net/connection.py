@@ -9,6 +9,7 @@ import math
 import os
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 
 import msgspec
@@ -67,7 +68,16 @@ class Connection:
                 self._hold(number, wire.frame(number, code, body))
             else:
                 connection.transport.write(wire.frame(number, code, body))
+            if request.limit_of_line:
+                future.add_done_callback(partial(self._cancel_if_unanswered, number))
         return future
+
+    def _cancel_if_unanswered(self, number: int, future: asyncio.Future[Any]) -> None:
+        if future.cancelled() or future.exception():
+            self._open.pop(number, None)
+            self._unsent_bytes -= len(self._unsent.pop(number, b""))
+            if self._connection and not self._connection.transport.is_closing():
+                self._connection.transport.write(wire.frame(number, wire.CANCEL))
 
     def close(self) -> asyncio.Task[None] | None:
         """Fails every call, now and later. Returns the task that is still to end, if there is one."""

@@ -39,6 +39,7 @@ class _Connection(wire.Framed):
         self._listener = listener
         self._nonces = b""
         self._caller: Greeting | None = None  # once it has proved itself
+        self._cancellable: dict[int, asyncio.Future[object]] = {}  # by the call's number
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
@@ -48,6 +49,8 @@ class _Connection(wire.Framed):
     def connection_lost(self, exc: Exception | None) -> None:
         self._deadline.cancel()
         self._listener.connections.discard(self)
+        for work in self._cancellable.values():
+            work.cancel()
 
     def part_received(self) -> None:
         # The caller's ping is queued behind this frame, and on a slow path it would take the wait for silence.
@@ -60,10 +63,15 @@ class _Connection(wire.Framed):
             self._greet(code, body)
         elif code == wire.PING:
             self._send(wire.frame(wire.PING, wire.OK))
+        elif code == wire.CANCEL:
+            if work := self._cancellable.get(number):
+                work.cancel()
         else:
             peer = None if self._caller.node == listener.identity.node else self._caller.node
             has_room = self.transport.get_write_buffer_size() <= wire.MAX_UNSENT_BYTES
-            listener.handlers.take(code, body, peer, functools.partial(self._answer, number), has_room)
+            if work := listener.handlers.take(code, body, peer, functools.partial(self._answer, number), has_room):
+                self._cancellable[number] = work
+                work.add_done_callback(lambda _: self._cancellable.pop(number, None))
 
     def _greet(self, version: int, body: bytes) -> None:
         identity, name = self._listener.identity, self._listener.name

@@ -1,11 +1,12 @@
 """What the rules know of the network: typed calls that return, are refused, or end as unknown."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Hashable
 from contextvars import ContextVar
 from typing import Any, ClassVar, Generic, Literal, NamedTuple, Protocol, TypeVar
 
 from msgspec import Struct
 
+from efface.base.admission import Limit
 from efface.base.net.allow_list import AllowList
 
 Reply = TypeVar("Reply")
@@ -31,6 +32,13 @@ class Call(Struct, Generic[Reply], array_like=True):
     own_node_only: ClassVar[bool] = False  # refused when another node asks
     since: ClassVar[int] = 1  # no node relies on it before the cluster has this version
     wire_name: ClassVar[str] = ""  # of a class that has been renamed: the name that earlier releases know
+    # Of a large read, which waits in a line and ends when its caller has gone. A write, replication or a freshness
+    # round must have none.
+    limit_of_line: ClassVar[Limit | None] = None
+
+    def place_in_line(self) -> tuple[Hashable, int]:
+        """Who asks, such as a tenant, and how many of the line's places the call takes."""
+        return None, 1
 
     def may_come_from(self, node: str) -> bool:
         """A call that speaks in a node's name is taken from that node alone."""

@@ -28,6 +28,7 @@ MAX_UNSENT_BYTES = 128 << 20  # a connection with more than this waiting takes n
 MAX_OPEN_CALLS = 65_536
 
 PING = 0  # as a call number and as a request's code: belongs to no call, and only shows that the peer is there
+CANCEL = 1  # as a request's code: the caller has given up the call with this number. Release 0.4.0 refuses it
 OK, REFUSED, OVERLOADED, UNAVAILABLE, INTERNAL = range(5)
 DISMISSED = 5  # belongs to no call either: the listener's last word to a node that has been removed
 

@@ -26,7 +26,6 @@ QUEUED = 20_000
 ENTRY_BYTES = 768 << 10  # proposals share an entry up to this size
 PROPOSAL_BYTES = (1 << 20) - 256  # all that the control store takes, less the rest of an entry and its signature
 _ID_BYTES = 9
-_ALONE = c.SetVersion, c.OpenRequest
 
 
 class Proposal(NamedTuple):
@@ -42,9 +41,14 @@ class Proposal(NamedTuple):
 
     @property
     def room(self) -> int:
-        """A change of version shares no entry, so that it and each start are checked against all that precedes them.
-        Nor does a request."""
-        return PROPOSAL_BYTES if self.commands and type(self.commands[0]) in _ALONE else self.size
+        """A change of version shares no entry, so that it and each start are checked against all before them."""
+        return PROPOSAL_BYTES if self.commands and type(self.commands[0]) is c.SetVersion else self.size
+
+    @property
+    def request_id(self) -> str | None:
+        """Of the privacy request that it opens."""
+        first = self.commands[0] if self.commands else None
+        return first.id if type(first) is c.OpenRequest else None
 
 
 def checked_size(commands: list[c.Command]) -> int:
@@ -95,12 +99,17 @@ class Proposals:
         self._landed.update(dict.fromkeys(entry.proposals, (entry.position, now)))
 
     def next_batch(self) -> list[Proposal]:
-        batch: list[Proposal] = []
-        size = 0
+        """It opens each request at most once, so that a second try is checked against a log that has the first."""
+        batch, repeats, opened, size = list[Proposal](), list[Proposal](), set[str | None](), 0
         while self._queue and (not batch or size + self._queue[0].room <= ENTRY_BYTES):
             for proposal in self.still_due([self._queue.popleft()]):
-                batch.append(proposal)
-                size += proposal.room
+                if proposal.request_id and proposal.request_id in opened:
+                    repeats.append(proposal)
+                else:
+                    batch.append(proposal)
+                    opened.add(proposal.request_id)
+                    size += proposal.room
+        self._queue.extendleft(reversed(repeats))
         return batch
 
     def hand_back(self, batch: list[Proposal]) -> None:

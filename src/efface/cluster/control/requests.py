@@ -57,7 +57,7 @@ class Requests:
         return Logged(request, rows[0][1], rows[-1][2])
 
     def objection(self, commands: Sequence[c.Command], tip: int) -> Refused | None:
-        """Such a proposal shares no entry (proposals.py), so the log through its tip is all that precedes it."""
+        """No other try shares its entry (proposals.py), so the log through its tip has all that precede it."""
         first = commands[0] if commands else None
         if type(first) is c.OpenRequest and not first.is_rescued and self.find(first.id, first.sealed_tenant, tip):
             return Refused(409, TAKEN, "a request with this id has been logged meanwhile")

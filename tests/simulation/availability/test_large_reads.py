@@ -1,0 +1,128 @@
+"""Large reads wait in bounded lines, are not sent twice for being slow, and end when their callers have gone."""
+
+import asyncio
+from collections import Counter
+from unittest.mock import patch
+
+from efface.api import requests as r
+from efface.api import schemas as s
+from efface.base.errors import Overloaded
+from efface.base.tasks import insist, now_s
+from efface.cluster.control import commands as c
+from efface.erasure.calls import FindUnfinished
+from efface.erasure.queries import StatusQueries
+from efface.shard import lines, matching
+from tests.simulation.plain import record
+from tests.simulation.policies.test_requests import alias, completed, erasure
+from tests.simulation.scripted import simulated
+
+PREVIEW = s.Preview([s.Target("ada")])
+
+
+class Slowed:
+    """Makes a coroutine function of the product take so long, and counts its calls."""
+
+    def __init__(self, owner, name, delay_s):
+        work, self.began, self.running, self.most = getattr(owner, name), 0, 0, 0
+
+        async def slowly(*given):
+            self.began, self.running = self.began + 1, self.running + 1
+            self.most = max(self.most, self.running)
+            try:
+                await asyncio.sleep(delay_s)
+                return await work(*given)
+            finally:
+                self.running -= 1
+
+        self.patch = patch.object(owner, name, slowly)
+
+
+async def outcomes(asking):
+    """Of calls that are made at once, by the type of the failure. Also the time of the last reply."""
+    began_s, results = now_s(), await asyncio.gather(*asking, return_exceptions=True)
+    return Counter(type(each) if isinstance(each, Exception) else "ok" for each in results), now_s() - began_s
+
+
+def test_a_crowd_of_large_lists_is_built_a_few_at_a_time_and_spares_other_tenants():
+    slowed = Slowed(StatusQueries, "_page", 1.0)
+
+    @simulated(nodes=1)
+    async def run(shop):
+        await shop.erase("ada")
+        token = await shop.ask("create_token", {"role": "audit", "tenant": shop.name})
+        query = s.ErasureQuery(limit=10_000)
+        crowd = (shop.world.ask("list_erasures", request=query, token=token.token.encode()) for _ in range(100))
+        crowding = shop.world.spawn(outcomes(crowd))
+        await asyncio.sleep(0.5)
+        assert (await outcomes([shop.once("list_erasures", s.ErasureQuery())]))[1] < 1.5
+        found, took_s = await crowding
+        assert found.keys() == {"ok", Overloaded} and took_s < 6
+        assert slowed.most == 2 and not slowed.running
+
+    with slowed.patch:
+        run()
+
+
+@simulated()
+async def test_a_preview_goes_on_from_a_silent_replica(shop):
+    await shop.store(record("r", "text"))
+    shop.world.wires.taps.append(lambda _, to, call: 60 * ((to.node, to.role) == ("n1", "store")))
+    found, took_s = await outcomes([shop.through("n1").once("preview", PREVIEW)])
+    assert found == {"ok": 1} and took_s < 1
+
+
+def test_a_burst_of_requests_is_matched_a_few_at_a_time_and_no_match_is_wasted():
+    slowed = Slowed(matching, "match_subjects", 0.2)
+
+    @simulated(shards=2)
+    async def run(shop):
+        await shop.store(*(s.Record(f"r{n}", [f"p{n}@example.org"]) for n in range(300)))
+        requests = [erasure(f"p{n}@example.org", id=f"DSR-{n}x") for n in range(300)]
+        await asyncio.gather(*(insist(lambda one=one: shop.once("create_request", one), 3.0) for one in requests))
+        assert slowed.began == 2 * 300 and slowed.most <= 3 * 2 * lines.MATCHES.places
+
+    with slowed.patch:
+        run()
+
+
+@simulated()
+async def test_requests_share_entries_of_the_log_and_no_try_looks_through_the_open_erasures(shop):
+    await shop.store(*(s.Record(f"r{n}", [f"u{n}"]) for n in range(100)))
+    for n in range(100):
+        await alias(shop, f"u{n}", f"p{n}@example.org")
+    asked = []
+    shop.world.wires.taps.append(lambda _, __, call: asked.append(call) if type(call) is FindUnfinished else 0)
+    twice = [erasure(f"p{n // 2}@example.org", id=f"DSR-{n // 2}x") for n in range(200)]
+    await asyncio.gather(*(shop.ask("create_request", one) for one in twice))
+    assert not asked
+    entries = [c.decode(raw).commands for raw in shop.world.etcd.entries.raw if raw]
+    opened = [ids for each in entries if (ids := [one.id for one in each if type(one) is c.OpenRequest])]
+    assert sorted(one for ids in opened for one in ids) == sorted({one.id for one in twice}) and len(opened) < 50
+    assert isinstance(await completed(shop, "DSR-99x"), r.RequestStatus)
+
+
+def test_a_quiet_tenants_poll_of_the_feed_costs_no_more_as_others_erase():
+    events, instructions = StatusQueries._events, []  # of SQLite, by poll
+
+    async def counted(queries, call):
+        steps = []
+        queries._db.set_progress_handler(lambda: bool(steps.append(1)), 1)
+        page = await events(queries, call)
+        queries._db.set_progress_handler(None)
+        instructions.append(len(steps))
+        return page
+
+    @simulated(nodes=1)
+    async def run(shop):
+        await shop.certificate(await shop.erase("ada"))
+        token = (await shop.ask("create_token", {"role": "audit", "tenant": shop.name})).token.encode()
+        page = await shop.world.ask("events", request=s.Page(), token=token)
+        assert (page.events[0].state, page.events[-1].state) == ("blocked", "complete")
+        for others in 1, 100:
+            for n in range(others):
+                await shop.other("busy").erase(f"p{n}")
+            assert not (await shop.world.ask("events", request=s.Page(page.next), token=token)).events
+        assert 0 < instructions[2] < 2 * instructions[1]
+
+    with patch.object(StatusQueries, "_events", counted):
+        run()
