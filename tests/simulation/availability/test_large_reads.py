@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from unittest.mock import patch
 
+from efface.api import limits
 from efface.api import requests as r
 from efface.api import schemas as s
 from efface.base.errors import Overloaded
@@ -13,6 +14,7 @@ from efface.erasure.calls import FindUnfinished
 from efface.erasure.queries import StatusQueries
 from efface.shard import lines, matching
 from tests.simulation.plain import record
+from tests.simulation.policies.test_holds import erase, hold
 from tests.simulation.policies.test_requests import alias, completed, erasure
 from tests.simulation.scripted import simulated
 
@@ -126,3 +128,13 @@ def test_a_quiet_tenants_poll_of_the_feed_costs_no_more_as_others_erase():
 
     with patch.object(StatusQueries, "_events", counted):
         run()
+
+
+@simulated(nodes=1)
+async def test_the_targets_of_a_call_share_a_bound_on_the_holds_that_they_list(shop):
+    await shop.store(record("r", "text"))
+    for n in range(10):
+        await hold(shop, s.Target(everything=True), id=f"LIT-{n}")
+    people = [f"p{n}" for n in range(limits.TARGETS)]
+    assert [len(ids) for ids in await erase(shop, "ada")] == [10]
+    assert {len(ids) for ids in await erase(shop, *people)} == {limits.HOLDS_LISTED // limits.TARGETS}
