@@ -21,6 +21,7 @@ from tests.simulation.plain import record, summary
 from tests.simulation.scenarios import is_a
 from tests.simulation.scripted import reach, simulated, within
 from tests.simulation.settling import owes_merges
+from tests.simulation.world import PREVIOUS
 from tests.simulation.writes.test_following import as_parent
 
 GAINS_BOB = s.Record("r", ["ann", "bob"], [s.Chunk("ticket")])
@@ -112,8 +113,9 @@ async def test_an_acknowledged_subject_that_an_old_disk_has_lost_still_takes_its
         assert await shop.through(node).has_text("first", "text")
 
 
-@simulated(nodes=5, evict_after_s=3600.0)
+@simulated(nodes=5, evict_after_s=3600.0, speaks=PREVIOUS)
 async def test_those_that_have_signed_sign_again_if_a_former_primary_makes_the_shard_whole(shop):
+    """Before version 8 its uncommitted write is not rolled back."""
     primary, *backups = await begin(shop)
     await shop.snapshot()
     shop.world.wires.taps.append(
