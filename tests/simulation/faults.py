@@ -56,7 +56,7 @@ class Faults:
             *(self.wipe_keeper, self.stay_away, self.leave_for_good, self.flaky_archive, self.lose_the_last_trusted),
             *(self.strike_a_minority, self.rotate_a_data_key),
             *(self.stick_a_process, self.refuse_dials, self.flap, self.nearly_fill_disks, self.lose_a_shard),
-            *(self.run_out_of_memory, self.old_shards),
+            *(self.run_out_of_memory, self.old_shards, self.merge_a_former_primary),
             *(self.slow_disk, self.slow_link, self.starve),
         ]
         # Each schedule has its own few kinds, so that rare meetings of two are common in some.
@@ -407,6 +407,30 @@ class Faults:
 
         if shards := self._world.etcd.state.shards:
             await asyncio.gather(*map(stay_off, self._random.choice(shards).trusted))
+
+    async def merge_a_former_primary(self, _: Machine) -> None:
+        """It dies with uncommitted writes. The shard goes on without it, and then has only it and a spare."""
+        world, rng = self._world, self._random
+        if not (shards := world.etcd.state.shards):
+            return
+        number = rng.randrange(len(shards))
+        primary = world.machines[shards[number].primary]
+
+        def tap(sender: Address, _: Address, call: Call[Any]) -> float | None:
+            return 1e6 if (sender.node, type(call).__name__) == (primary.name, "Replicate") else None
+
+        async def stay_off(machine: Machine, off_s: float) -> None:
+            async with self.down(machine):
+                await asyncio.sleep(off_s)
+
+        self._wires.taps.append(tap)
+        await asyncio.sleep(rng.uniform(0.2, 1.5))
+        async with self.down(primary, power=rng.random() < 0.5):
+            self._wires.taps.remove(tap)
+            await asyncio.sleep(rng.uniform(3, 8))
+            others = [world.machines[name] for name in world.etcd.state.shards[number].trusted if name != primary.name]
+            self._pending += [world.spawn(stay_off(other, rng.uniform(14, 20))) for other in others]
+            await asyncio.sleep(0.1)
 
     async def leave_for_good(self, machine: Machine) -> None:
         if self._random.random() < 0.5:

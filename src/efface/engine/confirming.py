@@ -58,8 +58,8 @@ def _preparing(slice_: Slice, due: list[Held]) -> AbstractAsyncContextManager[No
 
 
 def has_replaced_rows(slice_: Slice) -> bool:
-    """Whether searches read, or are about to read, versions that have been replaced in the files."""
-    return bool(slice_.context.env.counters.serving(slice_.shard) & 1 and slice_.unconfirmed.replaced())
+    """Whether searches, or a rollback, may yet need versions that have been replaced in the files."""
+    return bool(slice_.unconfirmed.shown)
 
 
 def awaits_new_primary(slice_: Slice) -> bool:

@@ -1,6 +1,6 @@
 """Calls to a store process."""
 
-from typing import Annotated, Generic, Literal
+from typing import Annotated, ClassVar, Generic, Literal
 
 from msgspec import Struct, field
 
@@ -78,6 +78,13 @@ class Fetch(FromPrimary[list[Item]]):
 
     tenant: bytes
     keys: list[bytes]
+
+
+class FetchDiscarded(FromPrimary[tuple[list[tuple[bytes, Item]], int]]):
+    """A batch of the member's items that the shard has discarded, with their tenants. Also the next `first`, or 0."""
+
+    since: ClassVar[int] = 8
+    first: int
 
 
 class CaughtUp(FromPrimary[None]):

@@ -32,6 +32,7 @@ def _has_left(tenant: Tenant, shard: int, head: Head) -> bool:
 async def admit_again(replica: Replica) -> None:
     """The copy may lack subjects that its records have gained, and the door now knows them. Syncs the result."""
     replica.require_open()
+    await replica.roll_back()
     for slice_ in replica.slices():
         for bucket in range(BUCKETS):
             keys = _outdated(slice_, bucket)

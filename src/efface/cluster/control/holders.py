@@ -10,10 +10,12 @@ The replica's own view, from which it decides whether it may answer or sign, is 
 """
 
 from enum import Enum, IntFlag, StrEnum, auto
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 from msgspec import Struct, field
 from msgspec.structs import replace
+
+from efface.base.versions import since
 
 # A disk's rollback counter never rises by as much, and a replacement's leaps by more (etcd/rollback_counters.py).
 SAME_HISTORY = 1 << 31
@@ -99,6 +101,14 @@ TRANSITIONS = {
 }
 
 
+class Discarded(NamedTuple):
+    """As in the command `Discard`."""
+
+    after: int
+    before: int
+    is_certain: bool
+
+
 class Holder(Struct, frozen=True, omit_defaults=True):
     role: Role = Role.NONE
     doubts: Doubt = Doubt.NONE
@@ -106,6 +116,8 @@ class Holder(Struct, frozen=True, omit_defaults=True):
     lost_counter: int = field(name="lost_stamp", default=0)
     # The last counter of the disk that stood in for the lost one, while the lost one is back.
     standby_counter: int = field(name="standby_stamp", default=0)
+    # The changes that the replica may have and its shard has not, until it is trusted or destroyed.
+    discarded: Annotated[tuple[Discarded, ...], since(8)] = ()
 
     def after(self, event: Event) -> "Holder":
         step = TRANSITIONS[event]
@@ -116,7 +128,16 @@ class Holder(Struct, frozen=True, omit_defaults=True):
             self.doubts & ~step.ends | step.raises,
             self.lost_counter if step.lost_counter is None else step.lost_counter,
             self.standby_counter if step.standby_counter is None else step.standby_counter,
+            () if step.to in (Role.TRUSTED, Role.NONE) else self.discarded,
         )
+
+    def discarding(self, changes: Discarded) -> "Holder":
+        if self.role in (Role.TRUSTED, Role.NONE) or changes.after >= changes.before or changes in self.discarded:
+            return self
+        return replace(self, discarded=(*self.discarded, changes))
+
+    def has_discarded(self, seqno: int, is_certain: bool = False) -> bool:
+        return any(each.after < seqno < each.before and each.is_certain >= is_certain for each in self.discarded)
 
     def after_start(self, rollback_counter: int, lost_counter: int, is_blank: bool, has_files: bool) -> "Holder":
         """The arguments are those of `Restarted`. `has_files` is false if the node has nothing of the shard."""

@@ -5,8 +5,11 @@ While none has, a record's own head is the whole truth about its subjects and it
 """
 
 from collections.abc import Iterable
+from typing import Annotated
 
 from msgspec import Struct, field
+
+from efface.base.versions import since
 
 
 class TrustedStart(Struct, array_like=True):
@@ -45,6 +48,8 @@ class Losses(Struct):
     subjects_logged_at: int = 0  # the position of the last `LogSubjects`, from version 4 on
     fallbacks: dict[int, Fallback] = {}  # the last of each shard
     unproven: dict[int, Unproven] = {}  # by shard
+    # By shard: the last term that began with no trusted replica, and so may lack acknowledged writes of earlier ones.
+    salvaged_in: Annotated[dict[int, int], since(8)] = {}
 
     def went_back_at(self, shard: int) -> int:
         """The last position at which all of the shard's replicas may have gone back to older records, or 0."""

@@ -9,7 +9,7 @@ from collections.abc import Container, Iterable, Sequence
 
 from efface.cluster.control import commands as c
 from efface.cluster.control.fields import StateFields
-from efface.cluster.control.holders import Doubt, Event
+from efface.cluster.control.holders import Discarded, Doubt, Event
 from efface.cluster.control.model import Nodes, Shard, without
 
 DISKS = 3  # where a write needs fewer, no replica is dropped that would leave too few trusted ones
@@ -69,6 +69,12 @@ def note_revoked(state: StateFields, node: str, shards: Sequence[int]) -> None:
     for number in shards if state.version >= STRIKES_ALL_SINCE else ():
         if node in (shard := state.shards[number]).holders and len(without(shard.trusted, node)) < state.min_disks:
             state.losses.depleted[number] = None
+
+
+def discard(state: StateFields, command: c.Discard) -> None:
+    shard = state.shards[command.shard]
+    changes = Discarded(command.after, command.before, command.is_certain)
+    state.shards[command.shard] = shard.with_holders({n: shard.holder(n).discarding(changes) for n in command.nodes})
 
 
 def have_all_writes(state: StateFields, number: int, nodes: Container[str]) -> bool:

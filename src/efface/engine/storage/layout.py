@@ -68,6 +68,14 @@ SLOT_FIELDS = np.dtype(
 _RESIDUE = 0x2144DF1C
 
 
+class Version(NamedTuple):
+    """An item where it lies, whether or not it has been replaced."""
+
+    key: bytes
+    seqno: int
+    place: tuple[int, int, int, int, int]
+
+
 class Extent(NamedTuple):
     """How much of a segment store had been written at some moment: all before this segment, and this much of it."""
 

@@ -52,6 +52,8 @@ async def run_refresh(primary: Primary) -> NoReturn:
             last_period = period
             slices = primary.replica.slices()
             due |= {each.tenant: None for each in slices if _has_news(each)}
+        if primary.merged_late and primary.is_writable:  # a cascade that it has missed cannot wait for the period
+            due, primary.merged_late = due | primary.merged_late, {}
         async for tenants in paced(list(due), TENANTS_AT_ONCE):
             for tenant, is_done in zip(tenants, await attempt_all(map(partial(report, primary), tenants)), strict=True):
                 if is_done:
@@ -143,6 +145,7 @@ async def _check_since(primary: Primary, tenant: bytes, seqno: int, request: str
         return [key for key in keys if (head := catalog.heads.get(key)) and head.seqno >= seqno]
 
     async for keys in paced(catalog.numbered_after(0, summarised_too=True), RECORDS_A_CALL):
+        await _describe(primary, tenant, recent(keys))  # a remote record may have missed a cascade
         changed = await _rewritten(slice_, recent(keys))
         await ask_each(citers(primary.state.tenants[tenant], changed), partial(_tell, primary, tenant, {}, request))
     artifacts = [key async for keys in paced(list(catalog.recipes), RECORDS_A_CALL) for key in recent(keys)]

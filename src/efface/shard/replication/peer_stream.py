@@ -194,6 +194,9 @@ class PeerStream:
         await offers.finish()
         self.merged, self.merged_through = True, last_change
 
+    async def fetch_discarded(self, first: int) -> tuple[list[tuple[bytes, Item]], int]:
+        return await self._call(calls.FetchDiscarded, first)
+
     async def reconcile(self) -> int:
         """Makes the member hold just what the primary holds. Returns how many items differed.
 

@@ -13,14 +13,16 @@ from typing import NoReturn
 from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
-from efface.base.items import Item
+from efface.base.items import Item, Kind
 from efface.base.tasks import TaskGroup, insist, paced, to_tick_s, together
 from efface.cluster.control import commands as c
 from efface.cluster.control.merge_partial import have_all_writes
 from efface.cluster.control.model import merged_from
+from efface.engine.purge import purge
+from efface.engine.rollback import discarded_keys
 from efface.engine.slice import STEP_ITEMS
 from efface.shard.guarding import guard_all
-from efface.shard.replication import late_merge
+from efface.shard.replication import late_merge, rollback
 from efface.shard.replication.old_replicas import step_down_if_old
 from efface.shard.replication.peer_stream import TICK_S, PeerStream
 from efface.shard.replication.primary import Primary, Stage
@@ -80,6 +82,7 @@ class TermStart:
     async def _pass_stages(self) -> None:
         primary, replica, is_trusted = self._primary, self._replica, bool(self._replica.shard.trusted)
         has_unchecked_files = is_trusted and not replica.is_caught_up
+        tail = rollback.unconfirmed_tail(replica)
         if not (is_trusted and replica.shows_all):
             self._commits.backed_up = -1
         if not is_trusted and not await self._merge_all():
@@ -97,6 +100,8 @@ class TermStart:
         await insist(partial(primary.show, 0))
         replica.note_caught_up()
         await self._until(lambda: primary.is_caught_up)
+        if is_trusted:
+            await insist(partial(rollback.end_earlier_terms, primary, None if has_unchecked_files else tail))
         await insist(self._kill_orphans)
         await insist(partial(self._finish_writes, primary))
         async with TaskGroup() as group:
@@ -109,9 +114,16 @@ class TermStart:
         primary, replica, links, commits = self._primary, self._replica, self._members.links, self._commits
         # It may be trusted before they are saved.
         replica.is_caught_up &= not primary.recovery_records.write_backups.are_needed
+        await insist(self._roll_back)
         await self._until(lambda: all(node in links and links[node].merged for node in self._to_merge()))
         while await insist(self._merge_again):
             pass
+        if nodes := [node for node in (self._env.node, *self._to_merge()) if replica.shard.holder(node).discarded]:
+            await insist(partial(self._merge_discarded, nodes))
+            while await insist(self._merge_again):
+                pass
+        if self._env.node in nodes:
+            await insist(self._purge_dropped)
         await insist(self._retire_strays)
         await insist(partial(self._replay_recovery_records, primary))
         await self._until(lambda: commits.synced >= commits.ticket)
@@ -128,10 +140,45 @@ class TermStart:
         """Whether that brought anything: an artifact may have died here of a source that another member has mended."""
         ticket = self._commits.ticket
         for node in self._to_merge():
-            if node not in self._members.links:
-                raise Unavailable(f"{node} has left shard {self._replica.number}")
-            await self._members.links[node].merge(self._primary.adopt)
+            await self._link(node).merge(partial(self._adopt, node))
         return self._commits.ticket > ticket
+
+    def _link(self, node: str) -> PeerStream:
+        if node not in self._members.links:
+            raise Unavailable(f"{node} has left shard {self._replica.number}")
+        return self._members.links[node]
+
+    def _adopt(self, node: str, tenant: bytes, items: list[Item]) -> None:
+        holder = self._replica.shard.holder(node)
+        self._primary.adopt(tenant, [item for item in items if not holder.has_discarded(item.head.seqno)])
+
+    async def _roll_back(self) -> None:
+        """A discarded item that has replaced none here must not outrank another member's version."""
+        await self._replica.roll_back()
+        holder = self._replica.shard.holder(self._env.node)
+        for slice_ in self._replica.slices() if holder.discarded else ():
+            if keys := discarded_keys(slice_, min(holder.discarded).after, holder.has_discarded):
+                self._replica.apply(slice_.tenant, [], keys)
+
+    async def _merge_discarded(self, nodes: list[str]) -> None:
+        """As late writes, now that all else is here. One by one, since an artifact is judged by those before it."""
+        replica, me = self._replica, self._env.node
+        for node in nodes:
+            at, is_done = 0, False
+            while not is_done:
+                batch, at = replica.discarded(at) if node == me else await self._link(node).fetch_discarded(at)
+                for tenant, item in batch:
+                    holder, is_gone = replica.shard.holder(node), self._state.tenants[tenant].gone
+                    if not is_gone and rollback.may_be_taken(self._primary.slice(tenant), holder, item):
+                        self._take_late(tenant, [item], item.head.kind is Kind.ARTIFACT, may_be_stale=True)
+                is_done = not at
+                await asyncio.sleep(0)
+
+    async def _purge_dropped(self) -> None:
+        """Or a start would load the discarded items that were not taken, once the log no longer lists them."""
+        for slice_ in self._replica.slices():
+            if slice_.segment_store.has_dropped:
+                await purge(slice_, is_urgent=True)
 
     async def _retire_strays(self) -> None:
         """A former primary may bring uncommitted records of a range that has moved since.
@@ -226,7 +273,7 @@ class TermStart:
         """Before the primary is whole if it needs this member for that, or else late."""
         replica = self._replica
         if link.node in self._to_merge():
-            await insist(lambda: link.merge(self._primary.adopt))
+            await insist(lambda: link.merge(partial(self._adopt, link.node)))
             self._primary.progress.notify()
         await self._reached(Stage.WHOLE)
         if link.node in (*self._members.unmerged(), *replica.uncompared) and not link.merged:
@@ -238,10 +285,15 @@ class TermStart:
             replica.note_merged(link.node, link.merged_through)
 
     def _adopt_late(self, node: str, artifacts: bool, tenant: bytes, items: list[Item]) -> None:
-        items = late_merge.fitting(slice_ := self._primary.slice(tenant), items, artifacts)
+        holder = self._replica.shard.holder(node)
+        items = [item for item in items if not holder.has_discarded(item.head.seqno, is_certain=True)]
+        self._take_late(tenant, items, artifacts, self._replica.is_compared or node in self._replica.stale_peers)
+
+    def _take_late(self, tenant: bytes, items: list[Item], artifacts: bool, may_be_stale: bool) -> None:
+        slice_ = self._primary.slice(tenant)
+        items = late_merge.fitting(slice_, items, artifacts, self._primary.last_seqno(slice_))
         items = late_merge.sparing_held(slice_, items)
-        may_be_stale = self._replica.is_compared or node in self._replica.stale_peers
-        self._primary.adopt(tenant, late_merge.harmless(slice_, items) if may_be_stale else items)
+        self._primary.adopt(tenant, late_merge.harmless(slice_, items) if may_be_stale else items, is_late=True)
 
     async def _copy(self, link: PeerStream) -> int:
         link.awaits_copy = True

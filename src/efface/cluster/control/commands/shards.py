@@ -1,5 +1,7 @@
 """Commands that change a shard's replicas, and bring a lost shard back."""
 
+from typing import ClassVar
+
 from msgspec import field
 
 from efface.cluster.control.commands.base import Base
@@ -126,6 +128,17 @@ class Merged(Base):
     node: str
 
 
+class Discard(Base):
+    """The shard goes on with no change between these seqnos. The replicas of these nodes may have some."""
+
+    since: ClassVar[int] = 8
+    shard: int
+    nodes: tuple[str, ...]
+    after: int
+    before: int
+    is_certain: bool  # that none was acknowledged, since the members cannot all have come back on old disks
+
+
 ShardCommand = (
     Configure
     | Suspect
@@ -141,4 +154,5 @@ ShardCommand = (
     | Outdated
     | Salvage
     | Merged
+    | Discard
 )
