@@ -35,7 +35,7 @@ class MemoryStore:
     def holds(self, text: str) -> bool:
         return any(text.encode() in data for data in self.objects.values())
 
-    async def identity(self) -> Identity:
+    async def identity(self, is_writer: bool = False) -> Identity:
         """It has no clock, and so no use for an anchor."""
         return Identity(self.place, anchored_ns=1)
 

@@ -136,6 +136,21 @@ async def test_no_node_starts_on_a_backup_in_the_originals_place_without_the_wor
     assert await backups.trust(bundle) and await backups.copy_from_elsewhere(bundle, 0) is None
 
 
+@pytest.mark.parametrize("ahead_s", [3600, -3600])
+async def test_a_writers_wrong_clock_makes_no_backup_pass_for_the_original_nor_the_other_way(place, ahead_s):
+    bundle, old_s = bundle_in(FolderStore(place.path)), time.time() - 7200
+    with patch("time.time_ns", lambda real=time.time_ns: real() + ahead_s * 10**9):
+        os.utime(place.path / "swaps", (old_s, old_s))  # nothing has been written for long
+        await bundle.swap(await bundle.read())
+        backup = (place.path / TAIL).read_bytes()
+        assert await backups.copy_from_elsewhere(bundle, 0) is None and await place.is_at(place.path)
+    await let_its_clock_pass(FolderStore(place.path.parent), time.time_ns())
+    (place.path / TAIL).write_bytes(backup)
+    assert not await place.is_at(place.path)
+    with pytest.raises(backups.PutBack):
+        await backups.copy_from_elsewhere(bundle, 0)
+
+
 @pytest.mark.parametrize("has_home", [True, False])
 async def test_nodes_start_on_an_original_that_is_renamed_given_away_or_has_new_inode_numbers(place, tmp_path):
     for path in (place.path, *place.path.rglob("*")):
@@ -242,7 +257,7 @@ async def is_original(path):
 
 
 async def test_a_remounted_bundle_that_the_nodes_reached_by_a_link_is_the_original_at_its_real_path(tmp_path):
-    async def on_another_device():
+    async def on_another_device(is_writer=False):
         found = await FolderStore(link).identity()
         return found._replace(device=found.device + 1)
 

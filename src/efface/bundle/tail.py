@@ -135,7 +135,7 @@ class Bundle:
 
     async def swap(self, tail: Tail, name: str = TAIL) -> Tail:
         """Writes it over the object that has its tag, or raises Conflict."""
-        tail = replace(tail, home=await self.store.identity() if name == TAIL else None)
+        tail = replace(tail, home=await self.store.identity(is_writer=True) if name == TAIL else None)
         label = _Label(self.cluster, tail.generation, tail.position, secrets.token_bytes(16), self._sealed_credentials)
         sealed = seal(self.key(msgspec.msgpack.encode(label)), name, replace(tail, tag=None))
         spare = _FORMAT + msgspec.msgpack.encode((label, sealed)) + _SPARE_END

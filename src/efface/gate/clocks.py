@@ -1,8 +1,11 @@
-"""A time of day that no single wrong clock can bring forward, for work that deletes by age."""
+"""Bounds on the time of day that no minority of wrong clocks can break, for work that deletes by age.
+
+What is due goes by the earliest bound, and an item is dated by the latest. So neither makes an item seem older.
+"""
 
 import asyncio
 import math
-from typing import ClassVar
+from typing import ClassVar, NamedTuple
 
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
@@ -24,8 +27,12 @@ def serve_clock(env: Environment) -> None:
     env.net.handle(ReadClock, lambda _: env.wall_ms())
 
 
-async def agreed_ms(env: Environment, state: ClusterState) -> int:
-    """The earliest time among a majority of the voters. It is the majority with the latest clocks that answers."""
+class AgreedTime(NamedTuple):
+    earliest_ms: int  # a majority of the voters' clocks have reached it
+    latest_ms: int  # a majority have not passed it
+
+
+async def agreed_time(env: Environment, state: ClusterState) -> AgreedTime:
     voters, times = state.control, list[int]()
     needed = majority(len(voters))
 
@@ -41,11 +48,11 @@ async def agreed_ms(env: Environment, state: ClusterState) -> int:
             task.cancel()
     if len(times) < needed:
         raise Unavailable("a majority of the control nodes cannot be asked for the time")
-    return times[needed - 1]
+    return AgreedTime(times[needed - 1], times[-needed])
 
 
 class AgreedClock:
-    """Runs on from `agreed_ms` by the monotonic clock, whatever is done to this node's time of day."""
+    """Runs on from the latest bound by the monotonic clock, whatever is done to this node's time of day."""
 
     def __init__(self, env: Environment, state: ClusterState) -> None:
         self._env, self._state, self._turn = env, state, asyncio.Lock()
@@ -55,10 +62,10 @@ class AgreedClock:
         """It fails only the first time. Afterwards it can run on."""
         async with self._turn:
             if now_s() > self._due_s:
-                reading = agreed_ms(self._env, self._state)
-                if read_ms := await (attempt(reading) if self._read_ms else reading):
-                    self._read_ms, self._read_s = read_ms, now_s()
-                self._due_s = now_s() + (SET_S if read_ms else RETRY_S)
+                reading = agreed_time(self._env, self._state)
+                if read := await (attempt(reading) if self._read_ms else reading):
+                    self._read_ms, self._read_s = read.latest_ms, now_s()
+                self._due_s = now_s() + (SET_S if read else RETRY_S)
 
     def now_ms(self) -> int:
         """0 until it has been set."""

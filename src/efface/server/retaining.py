@@ -14,7 +14,7 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.model import Tenant
 from efface.cluster.control.retention import TenantRetention
 from efface.erasure.cursors import bad_cursor
-from efface.gate.clocks import agreed_ms
+from efface.gate.clocks import agreed_time
 from efface.proof.documents import rfc3339
 from efface.server.front import Front, not_found
 from efface.shard.retention.expiring import STRETCH_S, Expire, Progress
@@ -58,7 +58,7 @@ class Retaining(Front):
         if request.rules is UNSET and self.get_retention(tenant).rules:
             raise Refused(400, "invalid_request", r.NEEDS_RULES)
         sealed, follows = policy.seal(self.sealer), self.state.retention.changed_at(key)
-        now_ms = await agreed_ms(self.env, self.state)
+        now_ms = (await agreed_time(self.env, self.state)).earliest_ms
         await self.decide(c.SetRetention(key, known.sealed_name, follows, sealed, now_ms, grant.id))
         shown = self.get_retention(tenant)
         if shown.paused or self.state.retention.tenants[key].sealed_policy != sealed:
@@ -91,7 +91,7 @@ class Retaining(Front):
         self._require_rules(key, changed_at)
         of = self.digests.of(key, "field", msgspec.msgpack.encode((policy, changed_at)).hex())
         if not (run := self._run_in(request.cursor)) or run.of != of:  # or the rules have changed since
-            run = _Run(of, await agreed_ms(self.env, self.state), known.flipped_at)
+            run = _Run(of, (await agreed_time(self.env, self.state)).earliest_ms, known.flipped_at)
         while left := run.left(known):
             fields = key, policy, changed_at, run.now_ms
             replies = await attempt_all_for_client(

@@ -11,6 +11,7 @@ from efface.base.errors import Refused
 from efface.base.tasks import attempt
 from efface.gate import clocks
 from efface.shard.retention import expiring
+from tests.simulation.faults import Faults
 from tests.simulation.lineage.test_cascades import CARD, answer
 from tests.simulation.plain import record
 from tests.simulation.policies.test_retention import RULE, ago, left, pass_days, put, run, ticket
@@ -67,6 +68,24 @@ async def test_a_clock_that_is_behind_takes_no_answer_early_though_nothing_has_r
     await shop.store(answer("a", "r"))
     pass_days(shop, 999, primary)
     await put(shop, artifacts_after_days=10)
+    assert (await run(shop), await shop.found(CARD)) == ((0, 0, 0, 0), ["a"])
+
+
+@pytest.mark.parametrize("is_posted_meanwhile", [False, True])
+@simulated()
+async def test_nor_does_it_while_another_voter_is_down(shop, is_posted_meanwhile):
+    await shop.store(record("r", "text"))
+    await put(shop, artifacts_after_days=1)
+    if not is_posted_meanwhile:
+        await shop.store(answer("a", "r"))
+    pass_days(shop, -5, primary := shop.shards[0].primary)
+    other = next(machine for name, machine in shop.world.machines.items() if name != primary)
+    async with Faults(shop.clients).down(other):
+        for _ in range(2):  # the second goes by the time that the first has logged
+            await run(shop)
+        if is_posted_meanwhile:
+            await shop.store(answer("a", "r"))
+    pass_days(shop, 5, primary)
     assert (await run(shop), await shop.found(CARD)) == ((0, 0, 0, 0), ["a"])
 
 

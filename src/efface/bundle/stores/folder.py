@@ -22,6 +22,7 @@ import re
 import secrets
 import shutil
 import stat
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from functools import cached_property
@@ -69,8 +70,8 @@ class FolderStore:
         self._root, self._drafts = root, drafts
         self._threads = threads or Threads(root)
 
-    async def identity(self) -> Identity:
-        """The roots of all volumes may have one inode, so a folder inside counts too. A server's clock may be ahead."""
+    async def identity(self, is_writer: bool = False) -> Identity:
+        """The roots of all volumes may have one inode, so a folder inside counts too."""
 
         def look() -> Identity:
             root, anchor = Path(os.path.realpath(self._root)), self._root / ANCHOR
@@ -78,7 +79,7 @@ class FolderStore:
                 return Identity(self.place)
             mount = next((str(path) for path in (root, *root.parents) if os.path.ismount(path)), "")
             anchored_ns = anchor.stat().st_mtime_ns if anchor.exists() else 0
-            at_ns = max(time.time_ns(), found[-1].st_mtime_ns)
+            at_ns = _storage_time_ns(root) if is_writer else 0
             inodes = tuple(one.st_ino for one in found)
             return Identity(self.place, inodes, found[0].st_dev, mount, anchored_ns, at_ns, str(root))
 
@@ -409,6 +410,12 @@ class FolderStore:
                 cause += f" to user {os.geteuid()}, who must own it or be in a group that may write to it"
             kind = Full if error.errno in _FULL else ArchiveError
             raise kind(f"cannot use {error.filename or self.place}: {cause}") from error
+
+
+def _storage_time_ns(folder: Path) -> int:
+    """Just before the time of any file that is written from now on. A file server's clock is not this node's."""
+    with tempfile.TemporaryFile(dir=folder) as probe:
+        return os.fstat(probe.fileno()).st_mtime_ns - 1
 
 
 def _sync_parents(paths: list[Path]) -> None:

@@ -48,7 +48,7 @@ class Identity(NamedTuple):
     device: int = 0  # which differs from one machine to the next
     mount: str = ""  # where that device is mounted
     anchored_ns: int = 0  # when ANCHOR was modified
-    at_ns: int = 0
+    at_ns: int = 0  # by the storage's clock
     path: str = ""  # of a folder, with no links
 
 
@@ -66,7 +66,8 @@ class ObjectStore(Protocol):
 
     place: str
 
-    async def identity(self) -> Identity: ...
+    async def identity(self, is_writer: bool = False) -> Identity:
+        """A folder can tell its time only to a writer."""
 
     async def times(self, name: str) -> Times: ...
 

@@ -85,7 +85,7 @@ class BucketStore:
         self._strips_quotes = False  # some servers refuse a tag in the quotes that they gave it
         self._matches_absent = False  # MinIO takes any tag for an object that does not exist
 
-    async def identity(self) -> Identity:
+    async def identity(self, is_writer: bool = False) -> Identity:
         if not self._anchored_ns or time.monotonic() > self._anchor_seen_s + ANCHOR_LASTS_S:
             self._anchored_ns, self._anchor_seen_s = (await self.times(ANCHOR)).modified_ns, time.monotonic()
         at_ns = int(self._bucket.now().timestamp() * 10**9)

@@ -17,6 +17,7 @@ from efface.base.tasks import now_s, paced_by
 from efface.cluster.control import commands as c
 from efface.engine.catalog import BUCKETS, bucket_of
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS
+from efface.gate.clocks import agreed_time
 from efface.shard import calls
 from efface.shard.holding import Holding
 from efface.shard.jobs import changes, deleting
@@ -170,7 +171,6 @@ class Stretch:
         slice_ = primary.slice(tenant)
         catalog, deleted, bereft, count = slice_.catalog, list[bytes](), dict[bytes, None](), 0
         undated_ms = self._state.retention.first_ms or self._now_ms
-        latest_ms = max(self._now_ms, self._state.retention.last_ms, primary.env.wall_ms())  # the run may be old
 
         def is_posted(key: bytes) -> bool:
             return key not in catalog.recipes and key not in catalog.placeholders and bool(catalog.alive(key))
@@ -186,13 +186,16 @@ class Stretch:
         due = sorted((key for key in listed if key in catalog.artifact_keys and _place(key) > after), key=_place)
         last = bytes([end]) if end < BUCKETS else None
         is_dry, knows_rules = self._changed_at is None, False
+        ahead_ms, latest_ms = self._now_ms + DAY_MS, 0  # the voters are asked only if some post seems to be ahead
         async for keys in paced_by(due, STEP_BYTES, weight_of):
             if not (is_dry or knows_rules) and any(posted_ms(key) <= posted_by_ms for key in filter(is_posted, keys)):
                 await primary.propose()  # as for records
                 knows_rules = True
+            if not (is_dry or latest_ms) and any(posted_ms(key) > ahead_ms for key in filter(is_posted, keys)):
+                latest_ms = (await agreed_time(primary.env, self._state)).latest_ms
             await primary.writable()
             for key in filter(is_posted, keys):
-                if (at_ms := posted_ms(key)) > latest_ms + DAY_MS and not is_dry:  # by a clock that was ahead
+                if (at_ms := posted_ms(key)) > latest_ms + DAY_MS and latest_ms:  # by a clock that was ahead
                     redated = with_detail(slice_.stored(key), posted_s=latest_ms // 1000)
                     changes.store(primary, primary.slice(tenant), [redated])
                 count += at_ms <= posted_by_ms

@@ -6,7 +6,7 @@ from contextlib import suppress
 from efface.base.errors import Refused, Unavailable
 from efface.base.tasks import attempt_all, paced
 from efface.cluster.control import commands as c
-from efface.gate.clocks import agreed_ms
+from efface.gate.clocks import agreed_time
 from efface.shard.replication.primary import Primary
 from efface.shard.retention.expiring import Progress, Stretch
 from efface.shard.retention.policy import Policy
@@ -35,13 +35,14 @@ class NightlyRetention:
     async def note_time(self) -> None:
         """Each night, rules or not, since no post is dated before the last such time."""
         if (primary := self._primary).replica.number == 0:
-            await primary.propose(c.RetentionRan(await agreed_ms(primary.env, self._state), None, {}))
+            now = await agreed_time(primary.env, self._state)
+            await primary.propose(c.RetentionRan(now.latest_ms, None, {}))
 
     async def run(self) -> None:
         """A tenant that fails stays owed, and the next call goes on where it has stopped."""
         primary = self._primary
         with suppress(Unavailable):
-            now_ms = await agreed_ms(primary.env, self._state) if self._owed else 0
+            now_ms = (await agreed_time(primary.env, self._state)).earliest_ms if self._owed else 0
             async for tenants in paced(list(self._owed), TENANTS_A_COMMAND):
                 async for some in paced(tenants, TENANTS_AT_ONCE):
                     await attempt_all(primary.env.pace.run(self._expire(tenant, now_ms)) for tenant in some)
