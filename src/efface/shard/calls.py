@@ -1,5 +1,6 @@
 """Calls to a store process."""
 
+from collections.abc import Hashable
 from typing import Annotated, ClassVar, Generic, Literal
 
 from msgspec import Struct, field
@@ -12,6 +13,7 @@ from efface.base.versions import since
 from efface.cluster.control.model import Move
 from efface.engine.parsing import Frames, IndexFrame
 from efface.engine.view import RawBatch
+from efface.shard import lines
 
 
 class ToShard(Call[Reply], Generic[Reply]):
@@ -276,6 +278,9 @@ class Flush(ToPrimary[int]):
 class Read(ToShard[Reply], Generic[Reply]):
     tenant: bytes
 
+    def place_in_line(self) -> tuple[Hashable, int]:
+        return self.tenant, 1
+
 
 class ReadRanges(Read[Reply], Generic[Reply]):
     """Answers for the ranges that the shard owned at the call's position, or else is refused as moved."""
@@ -303,6 +308,7 @@ class TopPhrases(ReadRanges[list[tuple[str, int]]]):
 class ListPhrases(ReadRanges[tuple[list[tuple[str, int]], str, int]]):
     """A page of phrases with their counts, the `after` of the next page, and how many phrases are left."""
 
+    limit_of_line = lines.COUNTS
     prefix: str
     after: str
 
@@ -349,6 +355,7 @@ class Previewed(Struct, array_like=True):
 class Preview(ReadRanges[Previewed]):
     """What erasing the targets would reach in this shard, and leave."""
 
+    limit_of_line = lines.PREVIEWS
     questions: list[Question]
     listed: int  # the most ids in a list
     counted: bytes = b""  # for the first shard, the homes' `summaries`: it may have taken some of them since
@@ -363,6 +370,7 @@ class Matched(ReadRanges[list[bool | None]]):
 class ListNear(ReadRanges[list[list[str]]]):
     """For each question, the stored subjects that are near its target."""
 
+    limit_of_line = lines.LOOK_UPS
     questions: list[Question]
 
 
@@ -377,6 +385,7 @@ class ReachedItem(Struct, array_like=True, order=True):
 class ListReached(ReadRanges[list[ReachedItem]]):
     """What a target reaches, in order of key."""
 
+    limit_of_line = lines.PREVIEWS
     target: bytes
     after: bytes
     limit: int

@@ -4,15 +4,17 @@ import asyncio
 from collections import Counter
 from unittest.mock import patch
 
+import pytest
+
 from efface.api import limits
 from efface.api import requests as r
 from efface.api import schemas as s
-from efface.base.errors import Overloaded
+from efface.base.errors import Overloaded, Unavailable
 from efface.base.tasks import insist, now_s
 from efface.cluster.control import commands as c
 from efface.erasure.calls import FindUnfinished
 from efface.erasure.queries import StatusQueries
-from efface.shard import lines, matching
+from efface.shard import lines, matching, previews
 from tests.simulation.plain import record
 from tests.simulation.policies.test_holds import erase, hold
 from tests.simulation.policies.test_requests import alias, completed, erasure
@@ -138,3 +140,34 @@ async def test_the_targets_of_a_call_share_a_bound_on_the_holds_that_they_list(s
     people = [f"p{n}" for n in range(limits.TARGETS)]
     assert [len(ids) for ids in await erase(shop, "ada")] == [10]
     assert {len(ids) for ids in await erase(shop, *people)} == {limits.HOLDS_LISTED // limits.TARGETS}
+
+
+def test_a_slow_preview_is_not_sent_again_and_ends_with_its_caller():
+    slowed = Slowed(previews, "preview", 8.0)
+
+    @simulated()
+    async def run(shop):
+        await shop.store(record("r", "text"))
+        await shop.once("preview", PREVIEW)
+        assert slowed.began == 1
+        with patch("efface.server.previewing.PREVIEW_S", 1.0), pytest.raises(Unavailable):
+            await shop.once("preview", PREVIEW)
+        await asyncio.sleep(0.5)
+        assert not slowed.running
+
+    with slowed.patch:
+        run()
+
+
+def test_a_crowd_of_previews_gets_429_and_not_503():
+    slowed = Slowed(previews, "preview", 4.0)
+
+    @simulated()
+    async def run(shop):
+        await shop.store(record("r", "text"))
+        found, _ = await outcomes(shop.through("n1").once("preview", PREVIEW) for _ in range(200))
+        assert found.keys() == {"ok", Overloaded} and slowed.began == found["ok"]
+        assert slowed.most == lines.PREVIEWS.places
+
+    with slowed.patch:
+        run()
