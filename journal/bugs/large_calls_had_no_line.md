@@ -8,7 +8,8 @@ tenants' writes fail, and the stores worked on after the callers had gone.
 **Cause.** Calls between processes had no admission, and no way to end. A slow read was sent to every replica.
 
 **Fix.** See [admission](../admission.md). Previews, pages of access data, counts, look-ups for holds, the audit trail, events, heads and a case's signed list had the same fault.
-An HTTP read now also ends when its connection is lost.
+An HTTP read now also ends when its connection is lost. A primary asked the bundle through one more member after each second, however slow
+the bundle was for all. It now waits twice as long as the last answer took, up to 10 s.
 
 **Tests.** `tests/simulation/availability/test_large_reads.py`, `tests/base/test_admission.py`,
 `test_a_large_read_ends_when_its_caller_has_gone_and_no_other_call_does` and `test_a_read_ends_when_its_client_has_gone`.

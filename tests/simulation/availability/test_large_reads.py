@@ -15,6 +15,7 @@ from efface.cluster.control import commands as c
 from efface.erasure.calls import FindUnfinished
 from efface.erasure.queries import StatusQueries
 from efface.shard import lines, matching, previews
+from efface.shard.recovery.access import Access, UseRecoverySegments
 from tests.simulation.plain import record
 from tests.simulation.policies.test_holds import erase, hold
 from tests.simulation.policies.test_requests import alias, completed, erasure
@@ -171,3 +172,15 @@ def test_a_crowd_of_previews_gets_429_and_not_503():
 
     with slowed.patch:
         run()
+
+
+@simulated()
+async def test_a_bundle_that_is_slow_for_all_is_not_asked_through_every_member(shop):
+    await shop.store(*(s.Record(f"r{n}", [f"p{n}"]) for n in range(4)))
+    slowed, passed_on = Slowed(Access, "_do", 2.5), []
+    shop.world.wires.taps.append(lambda _, __, call: isinstance(call, UseRecoverySegments) and passed_on.append(call))
+    with slowed.patch:
+        for n in range(4):
+            await shop.store(s.Record(f"r{n}", [f"p{n}", f"gained{n}"]))
+            await shop.certificate(await shop.erase(f"p{n}"))
+    assert slowed.began > 10 and len(passed_on) < slowed.began / 4

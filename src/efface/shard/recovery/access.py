@@ -19,7 +19,7 @@ from efface.cluster.recording.client import RecoveryLog
 
 T = TypeVar("T")
 
-NEXT_S = 1.0  # then another node is asked too
+NEXT_S, LATEST_NEXT_S = 1.0, 10.0  # then another node is asked too
 CALL_S = 30.0
 DETOUR_S = 60.0  # for which a node that has stood in is asked first
 FULL_S = 30.0  # in which a failed snapshot frees what it has taken
@@ -81,26 +81,38 @@ class GetWriteBackupSecrets(Call[list[bytes]]):
     with_former: bool  # those of the clusters that this one was restored from
 
 
-async def _first_answer(nodes: Iterable[str], ask: Callable[[str], Awaitable[T]], problem: str) -> tuple[str, T]:
-    """With the node that gave it. If all fail, the error has the first one's reason."""
-    order, answers, failures = list(dict.fromkeys(nodes)), dict[str, T](), dict[str, Unavailable]()
+class _InTurn:
+    """Asks a further node only when a call has taken twice as long as the last answer did.
 
-    async def note(node: str) -> None:
-        try:
-            answers[node] = await ask(node)
-        except Unavailable as failure:
-            failures[node] = failure
+    Whatever is slow through every node is overloaded, and copies of each call would keep it so.
+    """
 
-    async with TaskGroup() as group:
-        unasked, running = order[::-1], set[asyncio.Task[None]]()
-        while not answers and (unasked or running):
-            running |= {group.start(note(unasked.pop()))} if unasked else set()
-            _, running = await asyncio.wait(running, timeout=NEXT_S, return_when=asyncio.FIRST_COMPLETED)
-        for task in running:
-            task.cancel()
-    if not answers:
-        raise Unavailable(f"{problem}: {failures[order[0]]}")
-    return answers.popitem()
+    def __init__(self, problem: str) -> None:
+        self._problem, self._next_s = problem, NEXT_S
+
+    async def first_answer(self, nodes: Iterable[str], ask: Callable[[str], Awaitable[T]]) -> tuple[str, T]:
+        """With the node that gave it. If all fail, the error has the first one's reason."""
+        order, answers, failures = list(dict.fromkeys(nodes)), dict[str, T](), dict[str, Unavailable]()
+
+        async def note(node: str) -> None:
+            began_s = now_s()
+            try:
+                answers[node] = await ask(node)
+            except Unavailable as failure:
+                failures[node] = failure
+            else:
+                self._next_s = min(max(NEXT_S, 2 * (now_s() - began_s)), LATEST_NEXT_S)
+
+        async with TaskGroup() as group:
+            unasked, running = order[::-1], set[asyncio.Task[None]]()
+            while not answers and (unasked or running):
+                running |= {group.start(note(unasked.pop()))} if unasked else set()
+                _, running = await asyncio.wait(running, timeout=self._next_s, return_when=asyncio.FIRST_COMPLETED)
+            for task in running:
+                task.cancel()
+        if not answers:
+            raise Unavailable(f"{self._problem}: {failures[order[0]]}")
+        return answers.popitem()
 
 
 class Access:
@@ -110,6 +122,8 @@ class Access:
         self._follower, self._env, self._state = follower, follower.env, follower.state
         self._open_store = cache(open_store)
         self.recovery_log = RecoveryLog(follower, open_store)
+        self._members = _InTurn("the recovery bundle cannot be used")
+        self._voters = _InTurn("the copies of writes need the snapshots' key")
         self._stand_in = "", 0.0  # and until when
         self._refused_s = -math.inf, -math.inf  # the first and the last of a run of writes that found no room
         self._found_closed = False  # the gate, at the last look
@@ -143,7 +157,7 @@ class Access:
             return env.net.call(Address(node, "coordinator"), call, CALL_S)
 
         voters = sorted(self._state.usable_voters, key=lambda node: node != env.node)
-        return (await _first_answer(voters, ask, "the copies of writes need the snapshots' key"))[1]
+        return (await self._voters.first_answer(voters, ask))[1]
 
     async def names(self, shard: int) -> list[str]:
         return await self._ask(shard, ListRecoverySegments(self._state.position, shard))
@@ -172,7 +186,7 @@ class Access:
             return self._serve(call) if node == env.node else env.net.call(env.store_of(node, shard), call, CALL_S)
 
         nodes = first, env.node, *self._state.shards[shard].members
-        node, answer = await _first_answer(nodes, ask, "the recovery bundle cannot be used")
+        node, answer = await self._members.first_answer(nodes, ask)
         if node != first:
             self._stand_in = node, now_s() + DETOUR_S
         return answer
