@@ -6,7 +6,9 @@ from unittest.mock import patch
 from tests.known_bugs.marks import known_bug
 from tests.set_up import need
 from tests.simulation.archive import SlowStore
-from tests.simulation.control_log.test_recovery import LOST, apart
+from tests.simulation.bundle.test_mirrors import FOLDER, joined
+from tests.simulation.bundling import bundle_away
+from tests.simulation.control_log.test_recovery import LOST, apart, recover
 from tests.simulation.faults import Faults
 from tests.simulation.plain import record
 from tests.simulation.scenarios import NEVER_S, delay, is_a
@@ -56,3 +58,53 @@ async def test_a_shard_whose_replicas_have_left_a_fork_serves_again_with_no_oper
     world.wires.taps.clear()
     need(await within(300, lambda: shop.try_to_erase("nobody")), "the other six to go on")
     assert await within(200, lambda: shop.once("get_record", id="early"), 5), (await shop.ask("cluster")).problems
+
+
+@known_bug("recovery_restarts_every_witness")
+@patch("efface.base.config.voters.MOST_VOTERS", 3)
+@simulated(nodes=7, voters=3, evict_after_s=30.0)
+async def test_a_shard_that_is_lost_with_the_voters_serves_again_with_no_operator(shop):
+    await shop.store(record("early", "text"))
+    await shop.snapshot()
+    await shop.store(record("late", "text"))
+    shop.lose(*shop.shards[0].members)
+    await recover(shop.clients, next(name for name, machine in shop.world.machines.items() if not machine.gone))
+    assert await within(300, lambda: shop.once("get_record", id="late"), 5), (await shop.ask("cluster")).problems
+
+
+@known_bug("five_voters_take_the_shards_along")
+@patch("efface.base.config.voters.MOST_VOTERS", 3)
+@simulated(nodes=7, voters=3, shards=4, evict_after_s=30.0)
+async def test_voters_that_are_a_minority_of_the_nodes_take_no_shard_along(shop):
+    tenants = [shop.other(f"t{n}") for n in range(8)]
+    for each in tenants:
+        await each.store(record("r", "text"))
+    await shop.snapshot()
+    minority = ("n1", "n2", "n7")
+    kept = [each for each in tenants if len(set(minority).intersection(each.shards[0].members)) == 1]
+    with Faults(shop.clients).cut(apart(minority)):
+        await asyncio.sleep(12)
+        shop.lose(*minority)
+    await recover(shop.clients, "n6")
+    for each in need(kept, "a shard with two replicas among the other four"):
+        assert await within(200, lambda each=each: each.once("get_record", id="r"), 5)
+
+
+@known_bug("earlier_witness_stops_give_up")
+@simulated(nodes=7, evict_after_s=20.0, bundle_mirrors=FOLDER)
+async def test_a_give_up_waits_for_no_witness_of_an_earlier_term(shop):
+    await joined(shop)
+    await shop.store(record("early", "text"))
+    await shop.snapshot()
+    await shop.store(record("before", "text"))
+    holders, machines = shop.shards[0].members, shop.world.machines
+    with bundle_away(shop.world):
+        for name in shop.shards[0].primary, *(name for name in machines if name not in holders):
+            async with Faults(shop.clients).down(machines[name], power=False):
+                await asyncio.sleep(1)
+            await asyncio.sleep(5)
+            await shop.store(record(f"after {name}", "text"))
+        await shop.store(record("late", "text"))
+        need(sorted(shop.shards[0].members) == sorted(holders), "the shard to stay where it is")
+        shop.lose(*holders)
+    assert await within(200, lambda: shop.once("get_record", id="late"), 5), (await shop.ask("cluster")).problems
