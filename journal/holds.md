@@ -60,6 +60,21 @@ These were weighed against the code. Only those in bold were built.
 - **A hold's id could name the owner of an alias** that was its target. Shards now give the owners' ids too, as for a request.
 - **A purger was told to delete a held person's row** if its record's id had been erased. The order of that erasure and the hold now decides.
 
+## Outside rows
+
+The cluster learns a row's people only when a purger reads it, so an erasure, deletion or redaction can pass that the row would have stopped.
+The purger's question is then judged by order (`shard/writes/held_rows.py`): the hold keeps the row unless such an event came before the hold.
+Erasures and redactions have positions in the log. A deletion had none.
+
+| How to date a deletion | Why not |
+| --- | --- |
+| Put a hold in force only once each purger has read its store | A purger that is down would make every hold fail, and a row that is written later is still unread. |
+| Compare the marker's `deleted_ms` with the hold's time | That clock is coarse, and may lose time. |
+| Store the log's position in the marker | It was built first. An erasure takes the marker's body, and a restore loses it. Guessing from the row's key was then wrong in both directions. |
+| **Let the newest hold guard a digest that stands for the deletion** | It needs no new format. It costs an entry for each call that deletes, only in a tenant with both a hold and a custodian. |
+
+[Ending guards](ending-guards.md) has what became of the flat set of guards.
+
 ## Costs
 
 A tenant with no hold pays one look in a dictionary for each plan, proposal and erasure, and no query.

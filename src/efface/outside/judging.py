@@ -38,7 +38,8 @@ _OTHER_UNIT = (
     "its revision looks like a time in a coarser unit than that of its record's deletion or redaction, which it would"
     " follow; store it as an ISO time, or in the unit that the cluster is sent, or delete the row"
 )
-_UNDER_HOLD = "it names an erased person, but a legal hold keeps it; take that person out of it, or release the hold"
+_UNDER_HOLD = "it is erased or redacted in part, but a legal hold keeps it; take that part out, or release the hold"
+_DELETED_UNDER_HOLD = "its record was deleted before the row was read, and a legal hold keeps it until the release"
 _UNPLACED = "nothing shows whether it is older than its record's deletion; publish both again, or delete it"
 
 Verdict = Literal["allowed", "erased", "known", "refused"]
@@ -102,6 +103,12 @@ def _status_of(result: WriteResult | str) -> str:
     return result if isinstance(result, str) else result.status
 
 
+def _may_stay(result: WriteResult | str) -> bool:
+    """Whether no erasure or redaction stands against its source. `held` has a version if only a deletion does."""
+    is_only_deleted = not isinstance(result, str) and result.status == _HELD and result.version is not None
+    return is_only_deleted or _status_of(result) in ("stored", _DELETED, _DOUBTED)
+
+
 def _united(records: list[Record]) -> Record:
     if len(records) == 1:
         return records[0]
@@ -161,7 +168,10 @@ class Judge:
                 fresh = [_registration(its) for its, key in zip(sources, keys, strict=True) if key not in row.keys]
                 rekeyed.append((row, keys, fresh))
             elif _HELD in statuses:
-                judged.faults[row.id] = _UNDER_HOLD
+                if row.doubt or row.id in doubted or not all(_may_stay(results[source]) for source in sources):
+                    judged.faults[row.id] = _UNDER_HOLD
+                else:
+                    judged.hidden[row.id] = _DELETED_UNDER_HOLD
             elif grounds := {why for why, its in sure if condemns(why, its.revision)}:
                 (judged.withdrawn if grounds == {_DELETED} else judged.doomed).append(row)
             elif row.doubt:
@@ -286,7 +296,8 @@ class Judge:
             for record in fresh
         ]
         results = await self._united_results([record for _, record in probes])
-        tied = {id_ for (id_, _), result in zip(probes, results, strict=True) if _status_of(result) == _REDACTED}
+        barred = _REDACTED, _HELD
+        tied = {id_ for (id_, _), result in zip(probes, results, strict=True) if _status_of(result) in barred}
         for row, keys, fresh in rekeyed:
             named = set(map(record_of, keys))
             unnamed = [key for key in row.keys if record_of(key) not in named]

@@ -1,8 +1,9 @@
 """Logs erasures, and defers those that a legal hold stands in the way of (journal/holds.md).
 
 Whoever proposes sorts the targets by its own copy of the log. If a guard has come since, the proposal is refused, and
-they are sorted again. A deferral then owes two things, which any node may see to: the erasure of the subject's records
-that no hold keeps, and its own once no hold guards it.
+they are sorted again. A deferral then owes three things, which any node may see to: a verdict on its guards
+(backing.py), the removal of the subject's artifacts and of her records that no hold keeps, and its own erasure once no
+hold guards it.
 """
 
 import asyncio
@@ -16,14 +17,19 @@ from efface.base.errors import Refused, Unavailable
 from efface.base.parts import encoded_size, in_parts
 from efface.base.tasks import now_s, paced
 from efface.cluster.control import commands as c
-from efface.cluster.control.guards import GUARDED, LATEST, Deferral
+from efface.cluster.control.guards import DOUBTS_SINCE, GUARDED, LATEST, Deferral
 from efface.gate.gate import carried
+from efface.server.backing import judge_guards
 from efface.server.previewing import TARGETS_A_STEP, Previewing
 from efface.shard.guarding import ListUnheld
+from efface.shard.jobs.deferred_artifacts import DeleteArtifactsOf
+from efface.shard.routing import ask_primary
+from efface.shard.writes.backing import Guard
 
 T = TypeVar("T")
 
 SORTING_S = 10.0
+VERDICTS = 3  # in one call. A write that renews a guard voids one
 DEFERRALS_A_STEP = 1024
 PART_BYTES = 256 << 10
 _RECORD, _EVERYTHING = c.TARGET_KINDS.index("record"), c.TARGET_KINDS.index("everything")
@@ -32,6 +38,7 @@ _RECORD, _EVERYTHING = c.TARGET_KINDS.index("record"), c.TARGET_KINDS.index("eve
 class Asked(NamedTuple):
     erase: c.Erase
     names: list[str]  # of its targets. One is empty if a loss has taken it
+    may_defer: bool = True  # if not, a guard fails the whole proposal
 
 
 class Deferring(Previewing):
@@ -58,7 +65,7 @@ class Deferring(Previewing):
             await self.follower.propose()
         raise Unavailable("legal holds keep coming to guard more of the targets")
 
-    async def _sorted(self, erase: c.Erase, names: list[str]) -> list[c.Command]:
+    async def _sorted(self, erase: c.Erase, names: list[str], may_defer: bool) -> list[c.Command]:
         key, digests, lowered = erase.tenant, list(unpack(erase.digests)), await self._lowered(erase, names)
         if not (held := await self.held_by(key, digests)):
             return [erase, *_lowering(set(lowered.values()).difference(digests))]
@@ -66,6 +73,8 @@ class Deferring(Previewing):
         targets = [
             c.DeferredTarget(each, kinds[n], sought.get(n), lowered.get(n, b"")) for n, each in enumerate(digests)
         ]
+        if not may_defer:
+            raise Unavailable("a legal hold has come to guard one of the targets")
         if _EVERYTHING in kinds:
             raise Refused(409, "held", "this tenant has a legal hold, so nothing was erased; release it first")
         free, deferred = [t for t in targets if t.digest not in held], [t for t in targets if t.digest in held]
@@ -96,6 +105,7 @@ class Deferring(Previewing):
     async def settle_deferrals(self, key: bytes, digests: list[bytes], reference: str | None) -> dict[bytes, list[str]]:
         """Returns the holds of those that are still deferred, once all that they owe is blocked."""
         guards = self.tombstones.guards
+        await self._judge(key, lambda: guards.in_doubt(digests, renewed_too=True))
         while True:
             pending = guards.pending_among(key, digests, reference, self.state.position)
             held = await self.held_by(key, [each.target.digest for each in pending])
@@ -105,7 +115,19 @@ class Deferring(Previewing):
             await self._settle(key, pending)
 
     async def settle_tenant(self, key: bytes) -> None:
+        await self._judge(key, lambda: self.tombstones.guards.all_in_doubt(key))
         await self._settle(key, await self._pending(key))
+
+    async def end_needless_guards(self, key: bytes, digests: list[bytes]) -> None:
+        """Of targets that are not to be deferred."""
+        if self.state.version >= DOUBTS_SINCE and key in self.state.holds.active:
+            await self._judge(key, lambda: self.tombstones.guards.of_records(digests))
+
+    async def _judge(self, key: bytes, guards: Callable[[], list[Guard]]) -> None:
+        """What stays in doubt, as while a shard is silent, is left to the voters."""
+        for _ in range(VERDICTS):
+            if not await judge_guards(self.follower, key, guards()):
+                return
 
     async def acknowledge_deferrals(self) -> None:
         """Another node may have logged what a reply is about to show."""
@@ -156,10 +178,23 @@ class Deferring(Previewing):
         while not is_whole and (known := self.living(key)):
             most = max(1, limits.TARGETS // len(known.shards))
             listed = await self._ask_all(carried(self.state.position), known, ListUnheld, key, subjects, most)
-            if records := [c.DeferredTarget(record, _RECORD, None, b"") for some in listed for record in some]:
-                await self.decide(*self._erasing(key, records, reference, by))
+            if records := [record for some in listed for record in some]:
+                await self._erase_records(key, records, reference, by)
             is_whole = all(len(some) < most for some in listed)
+        if self.state.version >= DeleteArtifactsOf.since and (known := self.living(key)):
+            await ask_primary(self.follower, known.shards[0], DeleteArtifactsOf, key, subjects)
         await self.follower.propose(c.UnheldErased(key, subjects, seen))
+
+    async def _erase_records(self, key: bytes, records: list[bytes], reference: str | None, by: str) -> None:
+        """One that a write has guarded, and not yet changed, is deferred itself until that guard is judged."""
+        held = await self.held_by(key, records) if self.state.version >= DOUBTS_SINCE else {}
+        targets = [c.DeferredTarget(record, _RECORD, None, b"") for record in records]
+        commands = self._erasing(key, [each for each in targets if each.digest not in held], reference, by)
+        if guarded := [each for each in targets if each.digest in held]:
+            commands.append(c.Defer(key, self.state.tenants[key].sealed_name, guarded, reference, by))
+        await self.decide(*commands)
+        if guarded:
+            await self.settle_deferrals(key, list(held), reference)
 
 
 def _lowering(digests: set[bytes]) -> list[c.Command]:

@@ -19,7 +19,7 @@ class Evidence(Erasing):
                 digests.append(self.names.digest(key, target.kind, target.name))
         known, whole = self.state.tenants.get(key), self.names.digest(key, "everything")
         found = await self.ask_coordinator(calls.FindErasures(self.state.position, key, digests, whole))
-        held = await self.held_by(key, digests)
+        held = await self.would_defer(key, digests)
         held_by = [held.get(digest, []) for digest in digests] if held else UNSET
         return s.Found(found, not (known and known.shards), held_by)
 

@@ -165,8 +165,10 @@ class Holds(Erasing):
             nonlocal noticed
             if self.env.me.slot or self.env.node not in self.state.control or not self.follower.booted:
                 return
+            doubted = self.tombstones.guards.doubted_tenants() if holds.active else set()
+            unsettled = doubted.union(key for key, at in holds.deferred_at.items() if settled.get(key) != at)
             due: dict[bytes, Callable[[], Awaitable[object]]] = {
-                key: partial(settle, key, at) for key, at in holds.deferred_at.items() if settled.get(key) != at
+                key: partial(settle, key, holds.deferred_at.get(key, 0)) for key in sorted(unsettled)
             }
             async for keys in paced(list(holds.active), TENANTS_A_STEP):
                 waiting = (

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
@@ -18,10 +19,11 @@ from efface.base.near import sought_forms, sought_in_text
 from efface.base.net.rpc import Address, Call
 from efface.base.read_index import ReadIndex
 from efface.base.tasks import attempt, paced, results_of
-from efface.cluster.control.guards import LATEST
+from efface.cluster.control.guards import DOUBTS_SINCE, LATEST
 from efface.cluster.control.model import Tenant
 from efface.erasure.calls import MayHaveLost, TookRecords
 from efface.erasure.cursors import bad_cursor, foreign_cursor
+from efface.server.backing import GUARDS_A_STEP, ask_primaries
 from efface.server.front import Front
 from efface.server.other_subjects import count_other_subjects
 from efface.shard import calls
@@ -48,7 +50,7 @@ class Previewing(Front):
                 questions.append(self._question(key, target))
         await self._add_aliases(at, key, questions)
         reaches = await self.survey(at, key, questions, lists=grant.has_any(("erase",)))
-        held = await self.held_by(key, [question.target for question in questions])
+        held = await self.would_defer(key, [question.target for question in questions])
         for question, reach in zip(questions, reaches.results, strict=True) if held else ():
             reach.held_by = held.get(question.target, [])
         if erased := [place for place, reach in enumerate(reaches.results) if reach.erased]:
@@ -71,6 +73,19 @@ class Previewing(Front):
                 for digest, holds in held.items():
                     found[digest] = sorted(active[key][hold].id for hold in holds[:most])
         return found
+
+    async def would_defer(self, key: bytes, digests: list[bytes]) -> dict[bytes, list[str]]:
+        """As `held_by`, without the guards that a deferral would find unbacked and end."""
+        held = await self.held_by(key, digests)
+        asked = sorted(held.keys() - {self.names.digest(key, "everything")}) if held else []
+        with suppress(TimeoutError):
+            async with asyncio.timeout(MATCHED_S):
+                async for some in paced(asked if self.state.version >= DOUBTS_SINCE else (), GUARDS_A_STEP):
+                    guards = self.tombstones.guards.of_records(some)
+                    for digest, hold in (await ask_primaries(self.follower, key, guards))[1] if guards else ():
+                        known = self.state.holds.get(key, hold)
+                        held[digest] = [each for each in held[digest] if known and each != known.id]
+        return {digest: holds for digest, holds in held.items() if holds}
 
     def _question(self, tenant: bytes, target: s.Target) -> calls.Question:
         question = self._near_question(tenant, target)
@@ -228,7 +243,7 @@ class Previewing(Front):
         [reach], rows = surveyed.results, sorted({row.key: row for page in pages for row in page}.values())
         shown = rows[: request.limit]
         records, artifacts = [row for row in shown if not row.is_artifact], [row for row in shown if row.is_artifact]
-        held = {} if request.artifact else await self.held_by(key, [target])
+        held = {} if request.artifact else await self.would_defer(key, [target])
         replicas = max(len(self.state.shards[shard].holders) for shard in known.shards)
         return s.Lineage(
             records=[row.id for row in records],

@@ -5,6 +5,7 @@ when its term begins, and before it stores such a record.
 """
 
 from collections.abc import AsyncIterator
+from itertools import chain
 from typing import ClassVar
 
 import numpy as np
@@ -19,12 +20,13 @@ from efface.base.parts import in_parts
 from efface.base.tasks import paced, paced_by
 from efface.cluster.control import commands as c
 from efface.engine.catalog import Catalog
-from efface.engine.heads import DELETED, Keys, Rows, distinct
+from efface.engine.heads import DELETED, Rows, distinct
+from efface.engine.lost_records import marks_lost, unmarked
 from efface.engine.slice import Slice
 from efface.engine.table_rows import NOT_ALIVE, RECORD
 from efface.engine.view import View
 from efface.shard import calls
-from efface.shard.holding import Guards, Holding, is_lost
+from efface.shard.holding import Guards, Holding
 from efface.shard.matching import living_rows
 from efface.shard.near import alias_owners
 from efface.shard.replication.primary import Primary
@@ -37,7 +39,7 @@ GUARDS_A_COMMAND = 2048  # each node's log process indexes them in one step
 
 class Found(Struct, array_like=True):
     position: int
-    matched: list[bytes] = []  # the hold's targets that have a living record
+    matched: list[bytes] = []  # the hold's targets that have a living or lost record
     erased: list[bytes] = []  # those that are records which a subject's erasure has taken
 
 
@@ -56,7 +58,7 @@ class FindOwners(calls.ReadRanges[list[dict[bytes, str]]]):
 
 
 class ListUnheld(calls.ReadRanges[list[bytes]]):
-    """The digests of the ids of these subjects' records and markers that no hold keeps or guards."""
+    """The digests of the ids of these subjects' records and markers that no hold keeps, as `Holding.erasable`."""
 
     since: ClassVar[int] = 7
     subjects: bytes
@@ -75,21 +77,33 @@ def _one(_: object) -> int:
     return 1
 
 
-async def _heads(catalog: Catalog, keys: Keys) -> AsyncIterator[list[Head]]:
-    """In steps, those of the items that are still alive."""
+async def _records(catalog: Catalog, rows: Rows, lost: list[Head]) -> AsyncIterator[list[Head]]:
+    """In steps, the records and markers in these rows that are still alive, and then `lost`, which have no row.
+
+    A record that a loss has taken is held like a living one, so it comes as not `deleted`.
+    """
+    keys = catalog.heads.column("key", distinct(rows))
     listed = (key for at in range(0, len(keys), DIGESTS_A_STEP) for key in keys[at : at + DIGESTS_A_STEP].tolist())
-    heads = (head for key in listed if key not in catalog.staged and (head := catalog.alive(key)))
+    heads = chain((head for key in listed if key not in catalog.staged and (head := catalog.alive(key))), lost)
     async for some in paced_by(heads, DIGESTS_A_STEP * DIGEST_BYTES, lambda head: DIGEST_BYTES + len(head.subjects)):
-        yield [head for head in some if head.kind is Kind.RECORD]
+        records = (head for head in some if head.kind is Kind.RECORD and not is_hidden(head))
+        yield [replace(head, deleted=False) if head.deleted and marks_lost(catalog, head) else head for head in records]
 
 
-async def _covered(slice_: Slice, hold: bytes) -> AsyncIterator[tuple[list[bytes], list[bytes], Rows, Rows]]:
-    """In steps: some of its targets, their item keys, and the places and rows of `covering`."""
+async def records_of(slice_: Slice, targets: list[bytes]) -> AsyncIterator[list[Head]]:
+    """As `_records`, of some subjects and item keys."""
+    rows = slice_.catalog.heads.covering(b"".join(targets))[1]
+    async for heads in _records(slice_.catalog, rows, unmarked(slice_, targets)):
+        slice_.require_open()
+        yield heads
+
+
+async def _targets(slice_: Slice, hold: bytes) -> AsyncIterator[tuple[list[bytes], list[bytes]]]:
+    """In steps: some of its targets, and their item keys."""
     door = slice_.context.door
     async for targets in paced(door.logged.guards.targets(hold), DIGESTS_A_STEP):
         slice_.require_open()
-        keys = door.current_keys(slice_.tenant, targets)
-        yield targets, keys, *slice_.catalog.heads.covering(b"".join(keys))
+        yield targets, door.current_keys(slice_.tenant, targets)
 
 
 def _held_slice(primary: Primary, tenant: bytes, hold: bytes) -> Slice | None:
@@ -101,11 +115,16 @@ async def find_targets(primary: Primary, tenant: bytes, hold: bytes) -> Found:
     found = Found(0)
     if slice_ := _held_slice(primary, tenant, hold):
         table = slice_.catalog.heads
-        async for targets, keys, places, rows in _covered(slice_, hold):
+        async for targets, keys in _targets(slice_, hold):
+            places, rows = table.covering(b"".join(keys))
             is_shown = table.column("flags", rows) & (NOT_ALIVE | DELETED) == 0
-            found.matched += [targets[at] for at in distinct(places[is_shown & (table.column("kind", rows) == RECORD)])]
+            matched = {keys[at] for at in distinct(places[is_shown & (table.column("kind", rows) == RECORD)])}
             stored = ((target, table.get(key)) for target, key in zip(targets, keys, strict=True))
             found.erased += [target for target, head in stored if head and head.number and slice_.is_erased(head)]
+            if primary.state.losses.latest_at:
+                async for heads in records_of(slice_, [key for key in keys if key not in matched]):
+                    matched.update(*((head.key, *unpack(head.subjects)) for head in heads if not head.deleted))
+            found.matched += [target for target, key in zip(targets, keys, strict=True) if key in matched]
     return found
 
 
@@ -113,7 +132,7 @@ async def guard_records(primary: Primary, tenant: bytes, hold: bytes) -> None:
     """Of the records that are here now. A write guards its own."""
     if not (slice_ := _held_slice(primary, tenant, hold)) or primary.state.holds.active[tenant][hold].has_everything:
         return
-    table, holding, due = slice_.catalog.heads, Holding(slice_.context, tenant), Guards()
+    holding, due = Holding(slice_.context, tenant), Guards()
 
     async def guard(heads: list[Head]) -> None:
         ids = holding.ids(head.key for head in heads)
@@ -124,29 +143,12 @@ async def guard_records(primary: Primary, tenant: bytes, hold: bytes) -> None:
             due.clear()
         slice_.require_open()
 
-    async for _, keys, _, rows in _covered(slice_, hold):
-        async for heads in _heads(slice_.catalog, table.column("key", distinct(rows))):
+    async for _, keys in _targets(slice_, hold):
+        async for heads in records_of(slice_, keys):
             if not primary.state.holds.get(tenant, hold):
                 return
-            await guard([head for head in heads if not head.deleted or is_lost(slice_.catalog, head)])
-        async for heads in paced(_lost_redactions(slice_, keys), DIGESTS_A_STEP // 4):
-            await guard(heads)
+            await guard([head for head in heads if not head.deleted])
     await log_guards(primary, tenant, due)
-
-
-def _lost_redactions(slice_: Slice, targets: list[bytes]) -> list[Head]:
-    """A redacted version that a loss has taken leaves no marker. The log has its subjects."""
-    door, state = slice_.context.door, slice_.context.state
-    if not (state.losses.latest_at and (tenant := state.tenants[slice_.tenant]).redacted_at):
-        return []
-    keys = {*targets, *(key for key, _, _ in door.logged.records(targets, state.losses.latest_at))}
-    absent = (key for key in sorted(keys) if key not in slice_.catalog.heads and tenant.shard_of(key) == slice_.shard)
-    ids = door.logged.redactions.records(absent, state.position)
-    lasts = door.redactions(slice_.tenant, ids.values()).values()
-    heads = [Head(last.key, Kind.RECORD) for last in lasts if last.key in ids and not last.leaves_marker]
-    erased = door.tombstones(slice_.tenant, heads) | door.lost_with_a_subject(slice_, heads, [h.key for h in heads])
-    subjects = door.forgotten_subjects(heads)
-    return [replace(head, subjects=subjects.get(head.key, b"")) for head in heads if head.key not in erased]
 
 
 async def guard_all(primary: Primary) -> None:
@@ -168,20 +170,18 @@ async def find_owners(view: View, call: FindOwners) -> list[dict[bytes, str]]:
 
 async def list_unheld(view: View, call: ListUnheld) -> list[bytes]:
     context, found = view.context, list[bytes]()
-    state, holding, tenant = context.state, Holding(context, view.tenant), context.state.tenants[view.tenant]
+    holding, tenant = Holding(context, view.tenant), context.state.tenants[view.tenant]
     if tenant.handing_over:
         raise Unavailable("the tenant's records are being moved between its shards")
     table, subjects = view.catalog.heads, list(unpack(call.subjects))
     targets = holding.keeping(dict.fromkeys(subjects, b""))  # of whom only markers can be left over
     rows = living_rows(view, b"".join(targets))
     others = living_rows(view, b"".join(subject for subject in subjects if subject not in targets))
-    keys = table.column("key", distinct(np.append(others, rows[table.column("flags", rows) & DELETED != 0])))
-    async for heads in _heads(view.catalog, keys):
-        heads = [head for head in heads if tenant.shard_of(head.key) == view.shard and not is_hidden(head)]
-        kept = holding.kept(head for head in heads if not head.deleted or is_lost(view.catalog, head))
-        ids = list(holding.ids(head.key for head in heads if head.key not in kept).values())
-        guarded = context.door.logged.guards.held_by(state, view.tenant, ids, state.position)
-        found += (record for record in ids if record not in guarded)
+    rows = np.append(others, rows[table.column("flags", rows) & DELETED != 0])
+    async for heads in _records(view.catalog, rows, view.lost_records(subjects)):
+        heads = [head for head in heads if tenant.shard_of(head.key) == view.shard]
+        kept = holding.kept(head for head in heads if not head.deleted)
+        found += holding.erasable(list(holding.ids(head.key for head in heads if head.key not in kept).values()))
         if len(found) >= call.most:
             break
     return found[: call.most]

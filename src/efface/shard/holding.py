@@ -1,20 +1,16 @@
-"""Which of a shard's records legal holds keep: each living one whose id or any subject is among a hold's targets."""
+"""Which of a shard's records legal holds keep: each living or lost one whose id or any subject is a hold's target."""
 
-from collections.abc import Iterable, Mapping
+import hashlib
+from collections.abc import Container, Iterable, Mapping
 from itertools import chain
 
-from efface.base.digests import unpack
+from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.items import Head
+from efface.cluster.control.guards import DOUBTS_SINCE
 from efface.cluster.control.links import Links
-from efface.engine.catalog import Catalog, Marker
 from efface.engine.slice import EngineContext
 
 Guards = dict[bytes, dict[bytes, None]]  # by hold
-
-
-def is_lost(catalog: Catalog, head: Head) -> bool:
-    """Whether it is the marker of a record that lived until a loss. Its source and its outside rows still have it."""
-    return head.is_lost or bool(catalog.markers.get(head.key, Marker()).undone)
 
 
 class Holding:
@@ -62,17 +58,57 @@ class Holding:
         held = self.keeping({record: subjects[key] for key, record in ids.items()})
         return {key for key, record in ids.items() if record in held}
 
-    def unguarded(self, records: Mapping[bytes, Head]) -> Guards:
-        """Of living records, by the digests of their ids. A subject who is only linked to one could strike it too."""
+    def erasable(self, records: list[bytes]) -> list[bytes]:
+        """Of the digests of ids that no hold keeps: those with no guard, or one that has yet to be judged."""
+        guards, state = self._logged.guards, self._state
+        guarded = guards.held_by(state, self._tenant, records, state.position)
+        if guarded and state.version >= DOUBTS_SINCE:
+            needless = set(guards.of_records(list(guarded)))
+            deferred = guards.deferred(self._tenant, list(guarded), state.position)
+            guarded = {
+                record: holds
+                for record, holds in guarded.items()
+                if record in deferred or any((record, hold) not in needless for hold in holds)
+            }
+        return [record for record in records if record not in guarded]
+
+    def unguarded(self, records: Mapping[bytes, Head], new_keys: Container[bytes] = ()) -> Guards:
+        """Of living records, by the digests of their ids. A subject who is only linked to one could strike it too.
+
+        But a redaction's new key is linked to those whom it drops, and is not held before that link ends.
+        """
         active = self._state.holds.active.get(self._tenant, {})
         links, due = self._state.links.get(self._tenant, Links()).pending, Guards()
         for record, holds in self.keeping({record: head.subjects for record, head in records.items()}).items():
-            link = links.get(records[record].key)
+            link = None if records[record].key in new_keys else links.get(records[record].key)
             subjects = records[record].subjects + (link.subjects + link.watched if link else b"")
             for hold in sorted(hold for hold in holds if not active[hold].has_everything):
                 due.setdefault(hold, {}).update(dict.fromkeys([record, *unpack(subjects)]))
         digests = list(set(chain.from_iterable(due.values())))
-        for digest, holds_ in self._logged.guards.of(digests, self._state.position).items() if digests else ():
-            for hold in filter(due.__contains__, holds_):
+        if not digests:
+            return {}
+        # In this order, since a verdict may end a guard and its doubt between the two queries.
+        doubted = set(self._logged.guards.in_doubt(digests, renewed_too=False))
+        for digest, holds_ in self._logged.guards.of(digests, self._state.position).items():
+            for hold in (hold for hold in holds_ if hold in due and (digest, hold) not in doubted):
                 due[hold].pop(digest, None)
         return {hold: left for hold, left in due.items() if left}
+
+    def undated(self, records: list[bytes]) -> Guards:
+        """Before these are deleted from a tenant with outside rows, the log must show that the holds came first.
+
+        So the newest hold guards a digest that stands for each deletion. That stops no erasure, and outlasts any.
+        """
+        active = self._state.holds.active[self._tenant]
+        newest, digests = max(active, key=lambda hold: (active[hold].position, hold)), list(map(_deletion_of, records))
+        logged = self._logged.guards.of(digests, self._state.position) if digests else {}
+        due = dict.fromkeys(digest for digest in digests if newest not in logged.get(digest, ()))
+        return {newest: due} if due else {}
+
+    def deleted_at(self, record: bytes) -> int:
+        """A position after all holds that came before its last deletion, and before any other. 0 if none came first."""
+        return self._logged.guards.last_at(_deletion_of(record))
+
+
+def _deletion_of(record: bytes) -> bytes:
+    return hashlib.blake2b(record, digest_size=DIGEST_BYTES, person=b"deletion").digest()

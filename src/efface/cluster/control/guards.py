@@ -2,6 +2,9 @@
 
 A hold guards its targets, and the id and all subjects of each record that it keeps. Whoever appends refuses a proposal
 that would erase any of those. An erasure that is rescued from a fork is not asked, and may *breach* a hold.
+
+From version 8 the guards of a deferred target are *in doubt* until the primaries have said whether a held record backs
+them (server/backing.py). Meanwhile they stop erasures as before, and a write that needs one *renews* it.
 """
 
 from collections.abc import Mapping, Sequence
@@ -26,6 +29,11 @@ CREATE TABLE IF NOT EXISTS guards (
     digest BLOB, hold BLOB, position INTEGER NOT NULL, is_target INTEGER NOT NULL, PRIMARY KEY (digest, hold)
 ) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS hold_targets ON guards (hold) WHERE is_target;
+CREATE TABLE IF NOT EXISTS doubted_guards (
+    digest BLOB, hold BLOB, tenant BLOB NOT NULL,
+    position INTEGER NOT NULL,  -- of the doubt, or 0 once a write has renewed the guard
+    PRIMARY KEY (digest, hold)
+) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS deferrals (
     tenant BLOB, digest BLOB, reference TEXT, kind INTEGER NOT NULL, sought BLOB, lowered BLOB NOT NULL,
     token TEXT NOT NULL, position INTEGER NOT NULL,
@@ -39,6 +47,7 @@ CREATE INDEX IF NOT EXISTS deferrals_by_reference ON deferrals (reference, ended
 CREATE INDEX IF NOT EXISTS deferrals_by_release ON deferrals (freed_by) WHERE freed_by IS NOT NULL;
 """
 GUARDED = "guarded"
+DOUBTS_SINCE = 8  # the version
 LATEST = 1 << 62  # as a position: all that the node has, which may be more than the process has applied
 
 _decode = msgspec.msgpack.Decoder(c.PlaceHold).decode
@@ -47,6 +56,20 @@ _ADD_GUARDS = """
 INSERT INTO guards SELECT value, ?2, ?3, ?4 FROM carray(?1) WHERE true
 ON CONFLICT DO UPDATE SET is_target = 1 WHERE excluded.is_target AND NOT is_target RETURNING digest
 """
+_OF_RECORDS = """
+carray(?1) CROSS JOIN guards ON digest = value CROSS JOIN holds USING (hold)
+WHERE NOT (is_target OR is_released OR has_everything)
+"""
+_DOUBT = f"""
+INSERT INTO doubted_guards SELECT digest, hold, tenant, ?2 FROM {_OF_RECORDS} AND (?3 IS NULL OR hold = ?3)
+ON CONFLICT DO UPDATE SET position = ?2 WHERE NOT doubted_guards.position
+"""
+_DOUBT_IF_DEFERRED = """
+INSERT OR IGNORE INTO doubted_guards SELECT value, ?2, ?3, 0
+FROM carray(?1) CROSS JOIN deferrals NOT INDEXED ON tenant = ?3 AND digest = value WHERE NOT ended_at
+"""
+_RENEW = "UPDATE doubted_guards SET position = 0 WHERE hold = ?2 AND digest IN carray(?1)"
+_END_DOUBT = "DELETE FROM doubted_guards WHERE digest = ? AND hold = ?"
 _IS_GUARDED = "(?{} OR EXISTS (SELECT 1 FROM guards WHERE digest = deferrals.digest AND hold = ?2))"
 _FREE = f"""
 UPDATE deferrals INDEXED BY deferrals_by_end SET freed_by = ?2, owed_at = ?3 * (kind = {_SUBJECT})
@@ -102,11 +125,17 @@ class GuardIndex:
             case c.PlaceHold():
                 self._place(command, position)
             case c.Guard():
-                self._guard(command, command.digests, position, are_targets=False)
+                added = self._guard(command, command.digests, position, are_targets=False)
+                if entry.format >= DOUBTS_SINCE:
+                    db.execute(_RENEW, (_array(list(unpack(command.digests))), command.hold))
+                    db.execute(_DOUBT_IF_DEFERRED, (_array(added), command.hold, tenant))
+            case c.JudgeGuards():
+                self._judge(command, position)
             case c.ReleaseHold():
                 query = "UPDATE holds SET is_released = 1 WHERE hold = ? AND NOT is_released RETURNING has_everything"
                 for (has_everything,) in db.execute(query, (command.hold,)).fetchall():
                     db.execute(_FREE, (tenant, command.hold, position, has_everything))
+                db.execute("DELETE FROM doubted_guards WHERE hold = ?", (command.hold,))
                 if not db.execute("SELECT 1 FROM holds WHERE tenant = ? AND NOT is_released LIMIT 1", (tenant,)).get:
                     self.tenants.discard(tenant)
             case c.Defer():
@@ -116,6 +145,8 @@ class GuardIndex:
                     for owed_at in [position if kind == _SUBJECT else 0]
                 ]
                 db.executemany("INSERT OR IGNORE INTO deferrals VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, 0, NULL)", rows)
+                if entry.format >= DOUBTS_SINCE:
+                    db.execute(_DOUBT, (_array([target.digest for target in command.targets]), position, None))
             case c.UnheldErased():
                 query = "UPDATE deferrals SET owed_at = 0 WHERE tenant = ? AND digest = ? AND owed_at <= ?"
                 db.executemany(query, [(tenant, subject, command.seen) for subject in unpack(command.subjects)])
@@ -125,6 +156,16 @@ class GuardIndex:
                     "UPDATE deferrals SET ended_at = ? WHERE tenant = ? AND digest = ? AND reference = ? AND NOT ended_at",  # noqa: E501
                     [(position, tenant, digest, e.reference or "") for e in erasures for digest in unpack(e.digests)],
                 )
+
+    def _judge(self, command: c.JudgeGuards, position: int) -> None:
+        self._db.executemany(_END_DOUBT, command.backed)
+        for digest, hold in command.unbacked:
+            query = f"{_END_DOUBT} AND position BETWEEN 1 AND ?"
+            if self._db.execute(f"{query} RETURNING 1", (digest, hold, command.seen)).get:
+                self._db.execute("DELETE FROM guards WHERE digest = ? AND hold = ? AND NOT is_target", (digest, hold))
+            else:
+                self._db.execute(f"{_END_DOUBT} AND NOT position", (digest, hold))
+                self._db.execute(_DOUBT, (_array([digest]), position, hold))
 
     def _place(self, command: c.PlaceHold, position: int) -> None:
         row = command.hold, command.tenant, position, c.encode(command)
@@ -136,12 +177,14 @@ class GuardIndex:
                 self._db.execute("UPDATE holds SET has_everything = 1 WHERE hold = ?", (command.hold,))
             self._guard(command, command.whole, position, are_targets=False)
 
-    def _guard(self, command: c.PlaceHold | c.Guard, digests: bytes, position: int, are_targets: bool) -> None:
+    def _guard(self, command: c.PlaceHold | c.Guard, digests: bytes, position: int, are_targets: bool) -> list[bytes]:
+        """Returns those that are new."""
         row = _array(sorted(set(unpack(digests)))), command.hold, position, are_targets
         added = [digest for (digest,) in self._db.execute(_ADD_GUARDS, row)] if digests else []
         if command.is_rescued and added and (placed := self._db.execute(_PLACED, (command.hold,)).get):
             is_taken = self._db.execute(_TAKEN, (_array(added), _decode(placed).erased_at)).get
             self._db.execute("UPDATE holds SET is_breached = 1 WHERE hold = ? AND ?", (command.hold, is_taken))
+        return added
 
 
 class Guards:
@@ -157,6 +200,25 @@ class Guards:
         for digest, hold in self._db.execute(query + " AND is_target" * only_targets, (_array(digests), through)):
             found.setdefault(digest, []).append(hold)
         return found
+
+    def last_at(self, digest: bytes) -> int:
+        """The position of its last guard, by any hold, or 0."""
+        return self._db.execute("SELECT max(position) FROM guards WHERE digest = ?", (digest,)).get or 0
+
+    def of_records(self, digests: Sequence[bytes]) -> list[tuple[bytes, bytes]]:
+        """Each with each present hold that guards it only for the sake of some record, and not as its own target."""
+        return sorted(self._db.execute(f"SELECT digest, hold FROM {_OF_RECORDS}", (_array(digests),)))
+
+    def in_doubt(self, digests: Sequence[bytes], renewed_too: bool) -> list[tuple[bytes, bytes]]:
+        """As `of_records`. A process may read this ahead of its position, since a verdict waits until it is there."""
+        query = "SELECT digest, hold FROM carray(?) CROSS JOIN doubted_guards ON digest = value WHERE position OR ?"
+        return sorted(self._db.execute(query, (_array(digests), renewed_too)))
+
+    def all_in_doubt(self, tenant: bytes) -> list[tuple[bytes, bytes]]:
+        return list(self._db.execute("SELECT digest, hold FROM doubted_guards WHERE tenant = ?", (tenant,)))
+
+    def doubted_tenants(self) -> set[bytes]:
+        return {tenant for (tenant,) in self._db.execute("SELECT DISTINCT tenant FROM doubted_guards")}
 
     def held_by(
         self, state: ClusterState, tenant: bytes, digests: Sequence[bytes], through: int, but: bytes = b""

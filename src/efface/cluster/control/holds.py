@@ -20,7 +20,7 @@ class Holds(Struct):
     active: dict[bytes, dict[bytes, Hold]] = {}  # by tenant and the digest of the id. A tenant with none is absent
     released: dict[bytes, int] = {}  # the position of each release, by that digest
     guarded_at: dict[bytes, int] = {}  # by tenant: the position of its last guard
-    deferred_at: dict[bytes, int] = {}  # by tenant: that of its last deferral, or of a release since
+    deferred_at: dict[bytes, int] = {}  # by tenant: that of its last deferral, or of a release or a guard's end since
 
     def get(self, tenant: bytes, hold: bytes) -> Hold | None:
         return self.active.get(tenant, {}).get(hold)
@@ -47,5 +47,7 @@ class Holds(Struct):
                     del self.active[tenant]
                 if tenant in self.deferred_at:
                     self.deferred_at[tenant] = position
+            case c.JudgeGuards() if command.unbacked and tenant in self.deferred_at:
+                self.deferred_at[tenant] = position
             case c.Defer():
                 self.deferred_at[tenant] = position

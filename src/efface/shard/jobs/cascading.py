@@ -80,8 +80,8 @@ async def before_post(primary: Primary, tenant: bytes, artifact: bytes) -> None:
 
 
 async def _sweep_and_save(primary: Primary, tenant: bytes, records: list[bytes]) -> None:
-    if withdrawn := await _sweep(primary, tenant, records):
-        await deleting.delete_parentless(primary, tenant, withdrawn)
+    if left := await _sweep(primary, tenant, records):
+        await deleting.delete_parentless(primary, tenant, left)
     await primary.committed()
     await primary.recovery_records.save_recovery_records()
 
@@ -89,33 +89,46 @@ async def _sweep_and_save(primary: Primary, tenant: bytes, records: list[bytes])
 async def _sweep(primary: Primary, tenant: bytes, records: list[bytes]) -> list[bytes]:
     """Returns the artifacts that it has left to a build."""
     await primary.writable()
-    slice_, withdrawn = primary.slice(tenant), dict[bytes, None]()
+    slice_ = primary.slice(tenant)
     async with _sweeping.setdefault(slice_, asyncio.Lock()):
-        catalog, due = slice_.catalog, (slice_.catalog.cascades or Cascades()).unswept
+        due = (slice_.catalog.cascades or Cascades()).unswept
         versions = {key: due[key] for key in records if key in due}
-        clean = _clean[slice_] = set()
-        primary.end_builds(tenant, [key for key in _descendants(catalog, list(versions)) if key in catalog.recipes])
-        # Meanwhile a post may cite one that has yet to go.
-        while reached := [key for key in _with_words(catalog, list(versions)) if key not in clean]:
-            lineages = {key: catalog.lineage.current(key) for key in catalog.parents_first(sorted(reached))}
-            async for many in paced(lineages, ARTIFACTS_A_COMMIT):
-                async for keys in paced(many, deleting.ARTIFACTS_A_STEP):
-                    await primary.writable()
-                    for key in keys:
-                        if not catalog.alive(key) or catalog.lineage.current(key) != lineages[key]:
-                            continue
-                        clean.difference_update(children := list(catalog.children.get(key, ())))
-                        if key in catalog.recipes:
-                            changes.store(primary, primary.slice(tenant), [_withdrawn(slice_.stored(key))])
-                            withdrawn[key] = None
-                            clean.add(key)
-                            primary.end_builds(tenant, [key, *children])  # an overdue one would be stored all the same
-                        else:
-                            deleting.delete(primary, primary.slice(tenant), key)
-                await primary.committed()
-        del _clean[slice_]
+        _, left = await _take_descendants(primary, slice_, list(versions))
         await _clear(primary, tenant, versions, is_unswept=False)
-    return list(withdrawn)
+    return left
+
+
+async def take_descendants(primary: Primary, tenant: bytes, records: list[bytes]) -> tuple[list[bytes], list[bytes]]:
+    """Of records with no mark. Returns all artifacts that it has taken, and those of them that are left to a build."""
+    async with _sweeping.setdefault(slice_ := primary.slice(tenant), asyncio.Lock()):
+        return await _take_descendants(primary, slice_, records)
+
+
+async def _take_descendants(primary: Primary, slice_: Slice, records: list[bytes]) -> tuple[list[bytes], list[bytes]]:
+    catalog, tenant, taken, left = slice_.catalog, slice_.tenant, dict[bytes, None](), dict[bytes, None]()
+    clean = _clean[slice_] = set()
+    primary.end_builds(tenant, [key for key in _descendants(catalog, records) if key in catalog.recipes])
+    # Meanwhile a post may cite one that has yet to go.
+    while reached := [key for key in with_words(catalog, records) if key not in clean]:
+        lineages = {key: catalog.lineage.current(key) for key in catalog.parents_first(sorted(reached))}
+        async for many in paced(lineages, ARTIFACTS_A_COMMIT):
+            async for keys in paced(many, deleting.ARTIFACTS_A_STEP):
+                await primary.writable()
+                for key in keys:
+                    if not catalog.alive(key) or catalog.lineage.current(key) != lineages[key]:
+                        continue
+                    clean.difference_update(children := list(catalog.children.get(key, ())))
+                    taken[key] = None
+                    if key in catalog.recipes:
+                        changes.store(primary, primary.slice(tenant), [withdrawn(slice_.stored(key))])
+                        left[key] = None
+                        clean.add(key)
+                        primary.end_builds(tenant, [key, *children])  # an overdue one would be stored all the same
+                    else:
+                        deleting.delete(primary, primary.slice(tenant), key)
+            await primary.committed()
+    del _clean[slice_]
+    return list(taken), list(left)
 
 
 def _descendants(catalog: Catalog, records: list[bytes]) -> Iterable[bytes]:
@@ -123,13 +136,13 @@ def _descendants(catalog: Catalog, records: list[bytes]) -> Iterable[bytes]:
     return catalog.lineage.reached(numbers[numbers != 0])
 
 
-def _with_words(catalog: Catalog, records: list[bytes]) -> list[bytes]:
+def with_words(catalog: Catalog, records: list[bytes]) -> list[bytes]:
     """Their descendants that have content or `meta`, shown or not."""
     heads = filter(None, map(catalog.alive, _descendants(catalog, records)))
     return [head.key for head in heads if head.chunks or head.key in catalog.with_meta]
 
 
-def _withdrawn(artifact: Item) -> Item:
+def withdrawn(artifact: Item) -> Item:
     """No worker may come, and whatever cited its old content would outlast the sweep."""
     outline = Item(replace(artifact.head, chunks=0), outline_of(body_of(artifact)))
     return with_job(outline, Job(State.BUILD))

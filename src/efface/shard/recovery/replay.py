@@ -17,6 +17,7 @@ from efface.bundle.recovery_records import Commit, Did, RecoveryRecord
 from efface.cluster.control.reloads import needs_proof
 from efface.engine.door import artifact_stub
 from efface.engine.slice import Slice
+from efface.shard.jobs.deferred_artifacts import withdraw_again
 from efface.shard.jobs.deleting import deletion_of, vacated
 from efface.shard.recovery import completeness
 from efface.shard.recovery.completeness import Incomplete
@@ -64,6 +65,7 @@ async def replay(primary: Primary) -> None:
         await regain(primary, tenant, unreached)
     for tenant in [slice_.tenant for slice_ in primary.replica.slices() if slice_.catalog.recipes]:
         await _remove_orphans(primary, tenant)
+        await withdraw_again(primary, tenant)
 
 
 def _turn(recovery_records: list[RecoveryRecord]) -> int:
@@ -211,7 +213,7 @@ def _items(primary: Primary, slice_: Slice, recovery_records: list[RecoveryRecor
         ]
     # The log has the subjects of a redacted version, and its artifacts await it.
     is_known = head or slice_.context.door.is_named(last.key)
-    return [lost_record(last.key, last.subjects, last.had_text)] if last.subjects and not is_known else []
+    return [lost_record(last.key, last.subjects, last.had_text)] if last.did is Did.WRITE and not is_known else []
 
 
 def _superseded(primary: Primary, slice_: Slice, post: RecoveryRecord, was_deleted: bool) -> list[Item]:

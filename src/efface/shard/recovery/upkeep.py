@@ -119,7 +119,7 @@ async def _forget_again(primary: Primary) -> None:
             slice_, FORGOTTEN_KEY
         )
         left_a_marker = recovery_record.did is Did.DELETE or (
-            recovery_record.did is Did.WRITE and bool(recovery_record.subjects)
+            recovery_record.did is Did.WRITE and recovery_record.subjects is not None
         )
         return is_ours and is_gone and left_a_marker and not replica.context.door.is_named(recovery_record.key)
 

@@ -9,10 +9,11 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from efface.base.items import Head, Item, Kind, artifact_detail
+from efface.base.items import Head, Item, Kind, artifact_detail, record_detail
 from efface.engine.catalog import MERGED_KEY
 from efface.engine.lineage.encoding import decode
 from efface.engine.lineage.sources import Ref, by_ref, key_of, parent_numbers, retaining, unpack
+from efface.engine.lost_records import lost_among
 from efface.engine.slice import Slice
 from efface.shard.holding import Holding
 from efface.shard.writes.updates import body_of, cascade_in
@@ -75,7 +76,7 @@ def sparing_held(slice_: Slice, items: list[Item]) -> list[Item]:
     """
     if slice_.tenant not in slice_.context.state.holds.active:
         return items
-    records = (item.head.key for item in items if item.head.kind is Kind.RECORD)
+    records = [item.head.key for item in items if item.head.kind is Kind.RECORD]
     holding, holds = Holding(slice_.context, slice_.tenant), slice_.context.state.holds.active[slice_.tenant]
     held = holding.kept(filter(None, map(slice_.catalog.readable, records)))
 
@@ -84,7 +85,15 @@ def sparing_held(slice_: Slice, items: list[Item]) -> list[Item]:
         keeping = holding.keeping({(record := holding.ids([key])[key]): ours.head.subjects})[record]
         return item.head.deleted or (any(holds[hold].is_in_force for hold in keeping) and not _keeps_text(ours, item))
 
+    lost = holding.kept(lost_among(slice_, records).values())
+    items = [item for item in items if not (item.head.key in lost and _is_deletion(item))]
     return [item for item in items if not (item.head.key in held and is_barred(item))]
+
+
+def _is_deletion(record: Item) -> bool:
+    """And no marker of a lost record."""
+    is_undone = record.body and record_detail(record.body.detail).undone
+    return record.head.deleted and not (record.head.is_lost or is_undone)
 
 
 def _keeps_text(record: Item, later: Item) -> bool:

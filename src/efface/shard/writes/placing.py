@@ -9,14 +9,8 @@ from efface.shard.writes import pending
 
 
 async def guard_for_new_hold(primary: Primary, call: guarding.GuardRecords) -> guarding.Found:
-    await primary.writable()
-    if primary.state.tenants[call.tenant].handing_over:
-        raise Unavailable("the tenant's records are being moved between its shards")
+    await end_earlier_writes(primary, call.tenant)
     known, unmerged = primary.state.holds.get(call.tenant, call.hold), primary.members.unmerged()
-    if slice_ := primary.replica.find(call.tenant):
-        async with pending.final(primary, call.tenant, [*slice_.catalog.pending, *slice_.catalog.staged]):
-            pass
-        await primary.propose()  # the link of a write that has failed cannot land after this
     await _guard_once(primary, call.tenant, call.hold)
     if unmerged and known and not known.is_in_force:
         raise Unavailable("a former member may yet bring a write from before the hold")
@@ -24,6 +18,17 @@ async def guard_for_new_hold(primary: Primary, call: guarding.GuardRecords) -> g
     await primary.committed()  # or a record whose deletion is lost would come back with no guard
     found.position = primary.state.position
     return found
+
+
+async def end_earlier_writes(primary: Primary, tenant: bytes) -> None:
+    """Afterwards each write that was planned at an earlier position is stored, has its link, or will plan again."""
+    await primary.writable()
+    if primary.state.tenants[tenant].handing_over:
+        raise Unavailable("the tenant's records are being moved between its shards")
+    if slice_ := primary.replica.find(tenant):
+        async with pending.final(primary, tenant, [*slice_.catalog.pending, *slice_.catalog.staged]):
+            pass
+        await primary.propose()  # the link of a write that has failed cannot land after this
 
 
 async def _guard_once(primary: Primary, tenant: bytes, hold: bytes) -> None:

@@ -5,15 +5,16 @@ from collections.abc import Container, Iterable, Mapping
 from msgspec.structs import replace
 
 from efface.base.digests import DIGEST_BYTES, PREFIX_BYTES, united, unpack
-from efface.base.items import Cascade, Head, Item, Kind, record_detail
+from efface.base.items import Cascade, Head, Item, record_detail
 from efface.base.row_keys import key_text, life_in, packed_birth
 from efface.bundle.recovery_records import RecoveryRecord
 from efface.cluster.control.links import Links
 from efface.engine.catalog import SUMMARISED, TERM_SHIFT, WATERMARK_KEY
 from efface.engine.coverage import covers
+from efface.engine.lost_records import lost_among
 from efface.engine.slice import Slice
 from efface.shard import calls
-from efface.shard.holding import Guards, Holding, is_lost
+from efface.shard.holding import Guards, Holding
 from efface.shard.recovery.items import deletion_in, recovery_records_of
 from efface.shard.replication.primary import Primary
 from efface.shard.writes import lives
@@ -21,6 +22,7 @@ from efface.shard.writes.drafts import Draft, encoded_stamps, event_of, under
 from efface.shard.writes.events import CHUNKS, LIFE, Event, Record, Verdict, apply, loses_text
 from efface.shard.writes.fence import Fence, without_content
 from efface.shard.writes.given_parts import with_parts
+from efface.shard.writes.held_rows import HeldRow
 from efface.shard.writes.pending import first_half
 from efface.shard.writes.row_times import as_recorded
 from efface.shard.writes.updates import Reviser, body_of, with_detail, with_write_size, writes_of
@@ -69,6 +71,7 @@ class Plan:
         self._has_outside_rows = primary.state.outside.covers(tenant)
         self._counts_lives = primary.state.outside.counts_lives(tenant)
         self._holding = Holding(self.slice.context, tenant) if tenant in primary.state.holds.active else None
+        self._lost = lost_among(self.slice, self._keys) if self._holding else {}
         self._given: dict[bytes, list[Item]] = {}  # by record
         for item, _ in drafts:
             self._given.setdefault(item.head.key, []).append(item)
@@ -180,13 +183,21 @@ class Plan:
     def _unguarded(self, holding: Holding) -> Guards:
         old_keys = {new: old for old, new in self.rekeyed.items()}
         heads = (item.head for item in self.changed.values() if not item.head.deleted)
-        return holding.unguarded({self._id_digest(old_keys.get(head.key, head.key)): head for head in heads})
+        due = holding.unguarded({self._id_digest(old_keys.get(head.key, head.key)): head for head in heads}, old_keys)
+        if due or not self._has_outside_rows:
+            return due
+        markers = (old_keys.get(key, key) for key, item in self.changed.items() if item.head.deleted)
+        new = (key for key in markers if key in self._lost or not ((known := self._known[key]) and known.deleted))
+        return holding.undated(list(map(self._id_digest, new)))
 
     @property
     def guarded(self) -> Iterable[bytes]:
-        """The held records that it changes."""
-        living = (item.head for item in self.changed.values() if not item.head.deleted)
-        return self._holding.kept(living) if self._holding else ()
+        """The held records that it changes, and those whose deletion a guard dates."""
+        if not self._holding:
+            return ()
+        heads = [item.head for item in self.changed.values()]
+        dated = (head.key for head in heads if head.deleted and self._has_outside_rows)
+        return self._holding.kept(head for head in heads if not head.deleted).union(dated)
 
     def unlinked(self, since: int) -> dict[bytes, bytes]:
         """The new subjects that the log must link to their records first. An older link may be on its way out."""
@@ -214,7 +225,8 @@ class Plan:
             return None
         known, is_covered = self._known[head.key], self._erased and covers(self._erased, head)
         if head.key in self._erased or (known and self.slice.is_erased(known)):
-            if terms.register and self._holding and self._was_held_first(self._holding, head, known):
+            row = self._holding and HeldRow(self._holding, self.slice, self._id_digest(head.key), sent)
+            if terms.register and row and row.outlasts_erasure(known):
                 return "held", None
             if terms.register and not known:
                 self.unregistered.append(head)
@@ -246,8 +258,8 @@ class Plan:
             unconditional = Draft(sent.item, replace(terms, if_version=None))
             refusal = self._fence.conflict(id_digest, known, copy.writes, terms.write_digest, refusal[1] or 0)
             refusal = refusal or copy.refusal(unconditional, event, verdict, after, is_covered=False)
-        if self._holding and self._is_held(self._holding, copy, sent, verdict, after, refusal):
-            return "held", None
+        if self._holding and (outcome := self._by_holds(self._holding, copy, sent, verdict, after, refusal)):
+            return outcome
         if is_covered and terms.register:
             self.unregistered.append(head)
         if terms.register and self._is_in_doubt(copy, event.revision, terms, refusal):
@@ -265,7 +277,7 @@ class Plan:
             self._accept(copy, after, sent, event, is_write=verdict == "stored" and not terms.register)
         return copy.outcome(sent, verdict)
 
-    def _is_held(
+    def _by_holds(
         self,
         holding: Holding,
         copy: WorkingCopy,
@@ -273,36 +285,25 @@ class Plan:
         verdict: Verdict,
         after: Record,
         refusal: calls.Outcome | None,
-    ) -> bool:
-        """Whether a hold stops what would be done otherwise. A purger deletes a row that names an erased subject."""
-        head, status = sent.item.head, refusal and refusal[0]
-        known, record = self._known[head.key], self._id_digest(head.key)
-        lost = known if known and not copy.seqno and is_lost(self.slice.catalog, known) else None
-        last, is_resent = self.redacted.get(head.key), False
-        if last and not (last.leaves_marker or known or copy.record) and self._reviser.has_had_loss:
-            # A lost redaction leaves no marker, and only that redaction brings its text back.
-            lost = Head(head.key, Kind.RECORD, subjects=self._forgotten.get(head.key, b""))
-            is_resent = not head.deleted and body_of(sent.item).revision == last.revision
+    ) -> calls.Outcome | None:
+        """The outcome, if a hold stops what would be done otherwise."""
+        head, status, record = sent.item.head, refusal and refusal[0], self._id_digest(sent.item.head.key)
+        lost = None if copy.seqno or (self._is_dry and copy.record and not copy.stored) else self._lost.get(head.key)
         subjects = lost.subjects if lost else b"".join(copy.subjects) * copy.is_living
-        if sent.terms.register and status in ("erased", "has_erased_subject"):
-            others = b"".join(subject for subject in unpack(head.subjects) if subject not in self._erased)
-            subjects += others
-            is_at_stake = copy.is_living or bool(lost) or (not copy.record and bool(others or holding.names(record)))
-        elif status:
-            is_at_stake = copy.is_living and status == "merged"
-        elif lost:
+        if sent.terms.register:
+            row = HeldRow(holding, self.slice, record, sent)
+            if status in ("erased", "has_erased_subject"):
+                return ("held", None) if row.outlasts_person(copy, verdict, subjects, self._erased) else None
+            return row.outcome(copy, verdict, subjects + self._forgotten.get(head.key, b""), is_refused=bool(status))
+        if status:
+            is_at_stake = status == "merged"  # which erases the id
+        elif lost:  # only a lost redaction itself brings its text back
+            last = None if copy.record else self.redacted.get(head.key)
+            is_resent = last and not head.deleted and body_of(sent.item).revision == last.revision
             is_at_stake = (verdict == "redacted" and not is_resent) or (head.deleted and not after.undone)
         else:
             is_at_stake = copy.is_living and (verdict == "redacted" or loses_text(copy.record or Record(), after))
-        return is_at_stake and bool(holding.keeping({record: subjects}))
-
-    def _was_held_first(self, holding: Holding, row: Head, known: Head | None) -> bool:
-        """Whether the row of an erased record names somebody whose hold is older. No purger had read it by then."""
-        record = self._id_digest(row.key)
-        if not (placed_at := holding.since(record, row.subjects)) or self._tenant.gone:
-            return False
-        logged, causes = self.slice.context.door.logged, [record, *unpack(row.subjects + (known or row).subjects)]
-        return not (logged.among(causes, placed_at) or logged.reached([row.key], placed_at))
+        return ("held", None) if is_at_stake and holding.keeping({record: subjects}) else None
 
     def _is_alone(self, sent: Draft) -> bool:
         """Whether it is a plain write or deletion of a new record, which has no other event to be ordered with."""

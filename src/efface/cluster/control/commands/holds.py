@@ -26,13 +26,29 @@ class PlaceHold(Base):
 
 
 class Guard(Base):
-    """The ids and subjects of held records. No erasure of one is appended until the hold is released."""
+    """The ids and subjects of held records. No erasure of one is appended while the hold guards it.
+
+    A digest may also stand for a deletion, which the guard only dates (`Holding.undated`).
+    """
 
     since: ClassVar[int] = 7
     tenant: bytes
     hold: bytes
     digests: bytes
     is_rescued: bool = False
+
+
+class JudgeGuards(Base):
+    """What all primaries have said, from position `seen` on, of pairs of a digest and the hold that guards it.
+
+    An unbacked guard ends if it has been in doubt since then. Any other is put in doubt, for the next verdict.
+    """
+
+    since: ClassVar[int] = 8
+    tenant: bytes
+    seen: int
+    backed: list[tuple[bytes, bytes]]
+    unbacked: list[tuple[bytes, bytes]]
 
 
 class HoldInForce(Base):
@@ -86,4 +102,4 @@ class EndDeferrals(Base):
     tenant: bytes
 
 
-HoldCommand = PlaceHold | Guard | HoldInForce | ReleaseHold | Defer | UnheldErased | EndDeferrals
+HoldCommand = PlaceHold | Guard | HoldInForce | ReleaseHold | Defer | UnheldErased | EndDeferrals | JudgeGuards

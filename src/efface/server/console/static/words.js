@@ -14,7 +14,7 @@ export const TARGETS = { ...ERASABLE, redaction: "Redaction" };
 
 export const REQUEST_TYPES = { access: "Access: hand over the data", erasure: "Erasure" };
 
-export const DEFERRAL = "A held target is not hidden: only its records that no hold keeps are erased at once. The rest goes when its last hold is released.";
+export const DEFERRAL = "A held target is not hidden: only its artifacts, and its records that no hold keeps, go at once. The rest goes when its last hold is released.";
 
 export const NO_MATCH = "The id may be mistyped, or its records were deleted or may have gone with someone else's erasure.";
 

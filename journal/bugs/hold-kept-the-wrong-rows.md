@@ -1,0 +1,15 @@
+# A hold kept a deleted record's outside row, and lost a held person's
+
+Found by testers (models), the first with `hold_keeps_row_of_deleted_record`. The manual listed the second as a limit.
+
+**How it showed.** A ticket of Ann and Bob was deleted, and Ann was then held. After Bob's erasure the purger called the ticket's row held, and every
+erasure of the tenant waited for the release. The other way round, a held person's unread row was deleted if its record was deleted or redacted after the hold.
+
+**Cause.** The hold was compared only with erasures.
+
+**Fix.** It is [compared with deletions and redactions too](../holds.md#outside-rows), in one place. A held row against which only a deletion stands is hidden, and holds up no erasure.
+
+**Tests.** `tests/simulation/outside_stores/test_rows_under_holds.py`.
+
+**Cost.** In a tenant with both a hold and a custodian, a call that deletes records waits for one entry of the log, which keeps a digest for each.
+A purger of 0.4.0 keeps the hidden row as a fault.
