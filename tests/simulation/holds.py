@@ -1,6 +1,7 @@
 """Legal holds in a random schedule. Nothing that is held is lost, and each deferred target is erased after its release.
 
 In each matter Ann is held, while erasures and writes race with the hold, with each other and with the release.
+Some writes fail after their guards, and nobody whom only those name stays deferred.
 """
 
 import asyncio
@@ -92,10 +93,24 @@ class Holding:
             ),
             self._destroy(matter, "shared"),
         )
+        await self._fail_after_guard(matter)
         await asyncio.sleep(self._random.expovariate(0.5))
         await self._check_kept(matter)
         await self._race(self._ask("release_hold", tenant, id=matter.name), self._erase(matter, ann))
         await self._check_erased(matter)
+
+    async def _fail_after_guard(self, matter: Matter) -> None:
+        """Gus' erasure may come between the guard and the write that adds Ann to his ticket with Hal."""
+        await self._write(matter, "raced", "gus", "hal")
+        hal = s.Target(matter["hal"])
+        joining = self._write(matter, "raced", "gus", "hal", "ann", is_held=True)
+        await asyncio.gather(joining, self._erase(matter, s.Target(matter["gus"])))
+        [gone] = (await self._ask("find_erasures", matter.tenant, s.Find([s.Target(matter["gus"])]))).erasures
+        if await self._erase(matter, hal) and gone:
+            self._counts["slow_verdicts"] += 1
+            while not (await self._ask("find_erasures", matter.tenant, s.Find([hal]))).erasures[0]:
+                await asyncio.sleep(1)
+        self._counts["failed_joins"] += bool(gone)
 
     async def _send(self, matter: Matter, record: s.Record) -> str:
         while True:
