@@ -1,8 +1,7 @@
 """Placing, listing and releasing legal holds (journal/holds.md)."""
 
-import heapq
 from collections.abc import Awaitable, Callable
-from functools import partial
+from functools import cached_property, partial
 from typing import NoReturn
 
 from msgspec.structs import asdict
@@ -23,6 +22,7 @@ from efface.erasure.cursors import bad_cursor
 from efface.proof.documents import rfc3339
 from efface.server.erasing import Erasing
 from efface.server.front import not_found
+from efface.server.hold_order import HoldOrder, page_of, places_of
 from efface.server.naming import DEFAULT_MATCH
 from efface.server.previewing import TARGETS_A_STEP
 from efface.shard.guarding import FindOwners, Found, GuardRecords
@@ -125,11 +125,14 @@ class Holds(Erasing):
         is_breached = known.is_breached or hold in breached
         return h.Hold(known.id, tenant, rfc3339(known.placed_ms), deferred, known.is_in_force, is_breached)
 
+    @cached_property
+    def _hold_order(self) -> HoldOrder:
+        return HoldOrder(self.follower)
+
     async def list_holds(self, request: h.HoldsQuery) -> h.Holds:
-        active, after, page = self.state.holds.active, _place_in(request.cursor), list[tuple[int, bytes, bytes]]()
-        async for keys in paced([self.tenant_key(request.tenant)] if request.tenant else list(active), TENANTS_A_STEP):
-            places = ((its.placed_ms, hold, key) for key in keys for hold, its in active.get(key, {}).items())
-            page = heapq.nsmallest(request.limit + 1, [*page, *(place for place in places if place[:2] > after)])
+        tenant = request.tenant and self.tenant_key(request.tenant)
+        places = places_of(self.state.holds, [tenant]) if tenant else self._hold_order.places
+        page = page_of(places, _place_in(request.cursor), request.limit + 1)
         shown, breached = list[h.Hold](), self.tombstones.guards.breached()
         async for [(_, hold, key)] in paced(page[: request.limit], 1):
             if known := self.state.holds.get(key, hold):

@@ -25,7 +25,7 @@ from efface.engine.lost_records import marks_lost, unmarked
 from efface.engine.slice import Slice
 from efface.engine.table_rows import NOT_ALIVE, RECORD
 from efface.engine.view import View
-from efface.shard import calls
+from efface.shard import calls, lines
 from efface.shard.holding import Guards, Holding
 from efface.shard.matching import living_rows
 from efface.shard.near import alias_owners
@@ -54,6 +54,7 @@ class FindOwners(calls.ReadRanges[list[dict[bytes, str]]]):
     """For each of the aliases, the ids of the subjects who have it, by their digests. A lost id is empty."""
 
     since: ClassVar[int] = 7
+    limit_of_line = lines.LOOK_UPS
     aliases: list[bytes]
 
 
@@ -61,6 +62,7 @@ class ListUnheld(calls.ReadRanges[list[bytes]]):
     """The digests of the ids of these subjects' records and markers that no hold keeps, as `Holding.erasable`."""
 
     since: ClassVar[int] = 7
+    limit_of_line = lines.LOOK_UPS
     subjects: bytes
     most: int
 

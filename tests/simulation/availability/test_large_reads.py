@@ -17,9 +17,10 @@ from efface.erasure.queries import StatusQueries
 from efface.shard import lines, matching, previews
 from efface.shard.recovery.access import Access, UseRecoverySegments
 from tests.simulation.plain import record
-from tests.simulation.policies.test_holds import erase, hold
+from tests.simulation.policies.test_holds import erase, hold, holds, release
 from tests.simulation.policies.test_requests import alias, completed, erasure
 from tests.simulation.scripted import simulated
+from tests.simulation.steps import calls_by_step
 
 PREVIEW = s.Preview([s.Target("ada")])
 
@@ -184,3 +185,20 @@ async def test_a_bundle_that_is_slow_for_all_is_not_asked_through_every_member(s
             await shop.store(s.Record(f"r{n}", [f"p{n}", f"gained{n}"]))
             await shop.certificate(await shop.erase(f"p{n}"))
     assert slowed.began > 10 and len(passed_on) < slowed.began / 4
+
+
+@simulated(nodes=1, workers=1)
+async def test_a_page_of_holds_costs_no_more_as_holds_are_added_and_follows_their_changes(shop):
+    async def cost():
+        listing = holds(shop, limit=2)
+        return sum(await calls_by_step(shop.world, listing, lambda frame: "hold" in frame.f_code.co_filename))
+
+    for n in range(3):
+        await hold(shop.other(f"t{n}"), id=f"LIT-{n}")
+    await holds(shop)
+    before = await cost()
+    for n in range(3, 100):
+        await hold(shop.other(f"t{n}"), id=f"LIT-{n}")
+    await release(shop.other("t1"), "LIT-1")
+    assert await cost() < 2 * before
+    assert [each.id for each in await holds(shop, limit=1000)] == [f"LIT-{n}" for n in range(100) if n != 1]
