@@ -13,7 +13,7 @@ and `cluster recover` ask too. A node that has run on needs no examination, and 
 | A tail that is behind its note | The first version refused it, as a restore does. A test then showed a node shut out after a fork of the log, which makes the tail shorter. | It counts only if the tail was written before the note, and the node's own log is behind too. |
 | The word | An option of `efface node` would stay in a unit file, and cover every later backup. A token in the bundle would come back with a backup. | A command that rewrites the tail. A backup of that tail is a copy like any other. |
 | The doubt | The command cannot log, since no node runs. A node that only remembered it would lose it in a crash. | The tail carries a random mark, which a node logs before its start. |
-| A copy at another path | Refusing it would shut every folder that is moved to another machine or unpacked for a trial. Listing it would mark those clusters' certificates for good. | It opens with a warning. But the node first reads the original, if that is still there, and refuses if it has an erasure that the copy lacks. |
+| A copy at another path | Refusing it would shut every folder that is moved to another machine or unpacked for a trial. Listing it would mark those clusters' certificates for good. | At first it opened with a warning, [which served erased people](bugs/backup_at_another_path_serves_erased.md). The operator now says whether it is a backup or a move. |
 | Binders | Rewriting them in the command would make it a second writer of binders. | The log records each shard's term, and a binder of that term or an earlier one counts as having a gap. |
 
 **Cost.** Five more reads of the bundle at each start, and none later.

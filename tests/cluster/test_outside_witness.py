@@ -55,7 +55,9 @@ def test_a_backup_of_the_whole_folder_needs_the_word_wherever_it_is_known_to_be_
 
         elsewhere = NodeGroup(shutil.copytree(backup, tmp_path / "elsewhere"))
         try:
-            is_refused(elsewhere, b"lacks erasures of the original")
+            is_refused(elsewhere, b"--moved")
+            moving = CliRunner().invoke(main, ["cluster", "trust-backup", str(elsewhere.folder / "n1"), "--moved"])
+            assert moving.exit_code and "lacks erasures of the original" in moving.output
         finally:
             cut_power(elsewhere)
 
@@ -64,6 +66,7 @@ def test_a_backup_of_the_whole_folder_needs_the_word_wherever_it_is_known_to_be_
         is_refused(cluster, b"efface cluster trust-backup")
         said = CliRunner().invoke(main, ["cluster", "trust-backup", str(folder / "n1")]).output
         assert "may now start" in said and "Its log ends at 20" in said and "destroy all earlier ones" in said
+        assert said.index("place every legal hold") < said.index("repeat every erasure")
         cluster.wait_healthy()
         listed = client.certificate(client.erase("acme", "gone").wait(60)[0].id)["custodians"]
         assert ("restore", "abandoned") in {(each["kind"], each["outcome"]) for each in listed}

@@ -21,7 +21,7 @@ from efface.bundle.stores.objects import ANCHOR
 from efface.bundle.stores.places import open_store
 from efface.bundle.stores.s3 import BucketStore
 from efface.bundle.tail import LATEST, TAIL, Bundle, Tail
-from efface.cluster.bundling.provenance import examine
+from efface.cluster.bundling.provenance import accept_move
 from efface.cluster.control import commands as c
 from tests.set_up import need
 from tests.skips import may_not
@@ -128,12 +128,15 @@ async def test_no_node_starts_on_a_backup_in_the_originals_place_without_the_wor
     bundle = bundle_in(FolderStore(place.path))
     await asyncio.to_thread(subprocess.check_call, back_up, shell=True, cwd=place.path.parent)
     await place.write()
-    assert await backups.copy_from_elsewhere(bundle, 0) is None
+    await backups.require_original(bundle, 0)
     await let_its_clock_pass(FolderStore(place.path.parent), time.time_ns())
     await asyncio.to_thread(subprocess.check_call, put_back, shell=True, cwd=place.path.parent)
     with pytest.raises(backups.PutBack, match="trust-backup"):
-        await backups.copy_from_elsewhere(bundle, 0)
-    assert await backups.trust(bundle) and await backups.copy_from_elsewhere(bundle, 0) is None
+        await backups.require_original(bundle, 0)
+    with pytest.raises(backups.PutBack):
+        await accept_move(bundle, open_store)
+    assert await backups.trust(bundle)
+    await backups.require_original(bundle, 0)
 
 
 @pytest.mark.parametrize("ahead_s", [3600, -3600])
@@ -143,12 +146,12 @@ async def test_a_writers_wrong_clock_makes_no_backup_pass_for_the_original_nor_t
         os.utime(place.path / "swaps", (old_s, old_s))  # nothing has been written for long
         await bundle.swap(await bundle.read())
         backup = (place.path / TAIL).read_bytes()
-        assert await backups.copy_from_elsewhere(bundle, 0) is None and await place.is_at(place.path)
+        await backups.require_original(bundle, 0) and await place.is_at(place.path)
     await let_its_clock_pass(FolderStore(place.path.parent), time.time_ns())
     (place.path / TAIL).write_bytes(backup)
     assert not await place.is_at(place.path)
     with pytest.raises(backups.PutBack):
-        await backups.copy_from_elsewhere(bundle, 0)
+        await backups.require_original(bundle, 0)
 
 
 @pytest.mark.parametrize("has_home", [True, False])
@@ -157,20 +160,23 @@ async def test_nodes_start_on_an_original_that_is_renamed_given_away_or_has_new_
         os.chown(path, os.geteuid(), os.getegid())
     found = await (store := FolderStore(place.path)).identity()
     with patch.object(store, "identity", AsyncMock(return_value=found._replace(inodes=(7, 8), device=9))):
-        assert await backups.copy_from_elsewhere(bundle_in(store), 0) is None
+        await backups.require_original(bundle_in(store), 0)
     renamed = FolderStore(place.path.rename(tmp_path / "renamed"))
-    assert await backups.copy_from_elsewhere(bundle_in(renamed), 0) is None
+    await backups.require_original(bundle_in(renamed), 0)
 
 
 @pytest.mark.parametrize("copy", [shutil.copy2, shutil.copy, os.link])
-async def test_a_copy_in_another_place_is_noticed_at_a_start_and_not_refused(place, tmp_path, copy):
+async def test_a_copy_in_another_place_is_refused_until_it_is_said_to_be_moved(place, tmp_path, copy):
     store = FolderStore(shutil.copytree(place.path, tmp_path / "elsewhere", copy_function=copy))
-    assert await backups.copy_from_elsewhere(bundle_in(store), 0)
+    with pytest.raises(backups.PutBack, match="--moved"):
+        await backups.require_original(bundle := bundle_in(store), 0)
+    assert await accept_move(bundle, open_store) and not (await bundle.require()).is_trusted_copy
+    await backups.require_original(bundle, 0)
 
 
 async def test_nodes_start_on_a_file_system_that_keeps_no_times_of_folders(place):
     os.utime(place.path / "swaps/tail-swapped", (1, 1))
-    assert await backups.copy_from_elsewhere(bundle_in(FolderStore(place.path)), 0) is None
+    await backups.require_original(bundle_in(FolderStore(place.path)), 0)
 
 
 async def test_a_copy_elsewhere_is_refused_if_the_original_has_moved_on_with_an_erasure(place, tmp_path):
@@ -182,7 +188,7 @@ async def test_a_copy_elsewhere_is_refused_if_the_original_has_moved_on_with_an_
         patch.object(c, "decode", lambda _: Mock(commands=[Mock(c.Erase)])),
         pytest.raises(backups.PutBack, match="lacks erasures"),
     ):
-        await examine(copy, open_store, 0)
+        await accept_move(copy, open_store)
 
 
 async def test_a_backup_from_the_middle_of_a_move_needs_the_word_which_outlasts_the_move(place, tmp_path):
@@ -195,9 +201,9 @@ async def test_a_backup_from_the_middle_of_a_move_needs_the_word_which_outlasts_
     shutil.copytree(backup, place.path.parent)
     bundle, _ = await succession.follow_moves(source, open_store, only_reads=True)
     with pytest.raises(backups.PutBack):
-        await examine(bundle, open_store, 0)
+        await backups.require_original(bundle, 0)
     assert await backups.trust(bundle)
-    await examine(bundle, open_store, 0)
+    await backups.require_original(bundle, 0)
     _, tail = await succession.follow_moves(source, open_store)
     assert tail and tail.adoption and tail.is_trusted_copy and not tail.moved_to
 
@@ -206,10 +212,10 @@ async def test_a_start_heeds_a_note_that_is_ahead_only_if_the_tail_and_its_own_l
     bundle = bundle_in(FolderStore(place.path))
     await bundle.swap(Tail("origin", 0, 5), LATEST)
     with pytest.raises(backups.PutBack):
-        await backups.copy_from_elsewhere(bundle, 4)
-    assert await backups.copy_from_elsewhere(bundle, 5) is None
+        await backups.require_original(bundle, 4)
+    await backups.require_original(bundle, 5)
     await place.write()
-    assert await backups.copy_from_elsewhere(bundle, 4) is None
+    await backups.require_original(bundle, 4)
 
 
 async def test_an_old_tail_that_is_put_back_alone_is_no_original(place):
@@ -249,7 +255,7 @@ async def test_a_bucket_whose_objects_were_copied_is_no_original(environment):
         await store.put(name, stored.data)
     assert not await originals.is_original(bundle_in(BucketStore(url, environment)), url, 0)
     with pytest.raises(backups.PutBack):
-        await backups.copy_from_elsewhere(bundle_in(BucketStore(url, environment)), 0)
+        await backups.require_original(bundle_in(BucketStore(url, environment)), 0)
 
 
 async def is_original(path):

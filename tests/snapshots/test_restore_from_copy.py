@@ -44,6 +44,7 @@ def test_a_restore_from_a_copy_ends_though_the_originals_hang(tmp_path):
 def refusal(folder, *arguments):
     result = efface("restore", folder, "--node=127.0.0.1:24000", *arguments)
     assert result.exit_code and not folder.exists() and "add --trust-backup" in result.output, result.output
+    assert result.output.index("place any legal hold") < result.output.index("repeat any such erasure")
     return result.output
 
 

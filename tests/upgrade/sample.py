@@ -10,9 +10,12 @@ from collections.abc import Container, Iterator
 from pathlib import Path
 
 import msgspec
+from click.testing import CliRunner
 
 from efface import Client
 from efface.base.config import layout, pki
+from efface.bundle.tail import TAIL
+from efface.cli.main import main
 from efface.cluster.etcd.notes import memory_path
 from efface.node.local import NodeGroup
 
@@ -150,6 +153,9 @@ def running(folder: Path, without: Container[int] = ()) -> Iterator[NodeGroup]:
     """It is healthy, unless it runs `without` some of its nodes."""
     with turn(), contextlib.ExitStack() as stack:
         group = NodeGroup(folder)
+        if (folder / "recovery/bundle" / TAIL).exists():  # the sample was made at another path
+            moving = CliRunner().invoke(main, ["cluster", "trust-backup", str(folder), "--moved"])
+            assert not moving.exit_code, moving.output
         for node, config in enumerate(group.configs):
             memory = memory_path(config.cluster_id, config.me.name)
             memory.unlink(missing_ok=True)  # of a run that was killed; it would show the sample to be an old copy

@@ -203,30 +203,36 @@ def rotate_certs(folder: Path) -> None:
 @cluster.command("trust-backup")
 @folder_argument
 @click.option("--bundle", "place", metavar="PLACE", help="Where the copy is.  [default: the node's bundle_path]")
-def trust_backup(folder: Path, place: str | None) -> None:
+@click.option("--moved", is_flag=True, help="It is no backup: the cluster was stopped, and then copied to this path.")
+def trust_backup(folder: Path, place: str | None, moved: bool) -> None:
     """Let the nodes start on a copy of the recovery bundle, on your word. DIR is a node's folder, such as cluster/n1.
 
-    Only the original is sure to hold every erasure, so repeat those since the copy was made. All later certificates
-    say that they rest on your word.
+    Only the original is sure to hold every erasure, so make up for all since a backup was made: first place the legal
+    holds again, and then repeat the erasures. All later certificates say that they rest on your word.
     """
     with reading_input():
         config = _node_in(folder)
-    asyncio.run(_trust_backup(config, place or config.settings.bundle_path))
+    asyncio.run(_trust_backup(config, place or config.settings.bundle_path, moved))
 
 
-async def _trust_backup(config: NodeConfig, place: str) -> None:
+async def _trust_backup(config: NodeConfig, place: str, is_moved: bool) -> None:
+    from efface.cluster.bundling.provenance import accept_move
     from efface.cluster.control import commands as c
 
     first = Bundle.of(config, open_store(place if "://" in place else os.path.abspath(place)))
     bundle = (await follow_moves(first, open_store, only_reads=True))[0]
     tail, place = await whole_tail(bundle), bundle.store.place
     times_ms = [c.decode(page[-1]).at_ms async for page in bundle.pages(tail, max(tail.position - 1, 0))]
-    if not await backups.trust(bundle):
+    if not await (accept_move(bundle, open_store) if is_moved else backups.trust(bundle)):
         click.echo(f"The recovery bundle in {place} is the original, so it needs no word. Nothing was changed.")
+        return
+    if is_moved:
+        click.echo(f"The nodes may now start on the bundle in {place}. Never start those of the original again.")
         return
     click.echo(f"The nodes may now start on the copy in {place}. Later certificates say that they rest on your word.")
     for at_ms in times_ms:
-        click.echo(f"Its log ends at {rfc3339(at_ms)}. Repeat every erasure, deletion and revocation since then.")
+        click.echo(f"Its log ends at {rfc3339(at_ms)}. So {backups.REDO}.")
+    click.echo("Retention is paused until you have sent the lost writes again, and run `efface retention resume`.")
     click.echo(
         "If their data folders are newer than the copy, they may take a full snapshot and destroy all earlier ones,"
         " since the copy may have the keys of erased people."

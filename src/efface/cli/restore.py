@@ -12,6 +12,7 @@ from efface.base.config import abandonments, kubernetes, recovery_key, trust
 from efface.base.config.layout import CLIENT_FILE
 from efface.base.config.settings import ConfigError
 from efface.base.sealing import Sealer
+from efface.bundle.backups import REDO
 from efface.cli import abandoned_bundles
 from efface.cli.cluster import founder_addresses, founder_options, hand_over_manifests, split_settings
 from efface.cli.data_folders import read_folders, surviving_log
@@ -151,7 +152,8 @@ def restore(
             )
         say("Certificates will list the old nodes as abandoned, since nobody has inspected their disks: destroy those.")
         if done.survey.doubt:
-            say("They will also say that this restore rests on your word. Repeat every erasure since the last entry.")
+            say("They will also say that this restore rests on your word.")
+            say(f"It knows nothing after the last entry, so {REDO}.")
         elif done.survey.caveat:
             say(f"They will also say that this restore could not be checked: {done.survey.caveat}.")
         say(f"Give auditors the new {folder / trust.FILE}. Under it, those nodes can sign no further certificate.")

@@ -27,12 +27,12 @@ from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address, Call
 from efface.base.tasks import attempt, attempt_all, every, now_s, together
 from efface.bundle import succession
+from efface.bundle.backups import require_original
 from efface.bundle.recovery_log import runs
 from efface.bundle.recovery_log.mirrors import gates_of
 from efface.bundle.recovery_log.reading import control_runs
 from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.tail import Bundle, Tail
-from efface.cluster.bundling.provenance import examine
 from efface.cluster.control import commands as c
 from efface.cluster.control.calls import Follow
 from efface.cluster.control.log import Log
@@ -253,7 +253,7 @@ class Recovery:
             raise Unavailable(f"the recovery bundle at {place} does not answer") from None
         if tail is None or tail.origin != self._state.bundle.origin:
             raise Unavailable(f"the recovery bundle is missing from {bundle.store.place}")
-        await examine(bundle, self._open_store, self._log.tip.position)  # the claim would make a backup look original
+        await require_original(bundle, self._log.tip.position)  # the claim would make a backup look original
         bundle = (await succession.follow_moves(bundle, self._open_store))[0]
         tail = await bundle.require()
         state, entries = self._state, list[bytes]()

@@ -19,7 +19,6 @@ from efface.base.net.rpc import Address
 from efface.base.tasks import attempt, insist
 from efface.bundle import backups, succession
 from efface.bundle.tail import TAIL, Bundle
-from efface.cluster.bundling import provenance
 from efface.cluster.control import commands as c
 from efface.cluster.recovery import SECEDED, Recover
 from tests.fakes.control_store import MemoryControlStore
@@ -422,7 +421,6 @@ def test_no_recovery_makes_a_backup_look_like_the_original(is_in_place):
         with (
             patch.object(backups, "tail_if_copied", AsyncMock(return_value=copy)),
             patch.object(backups, "is_in_place", AsyncMock(return_value=is_in_place)),
-            patch.object(provenance, "_original_has_erasure", AsyncMock(return_value=True)),
         ):
             for name in world.machines.keys() - set(LOST):
                 world.machines[name].start()

@@ -9,12 +9,13 @@ import contextlib
 from collections.abc import Callable
 from typing import NoReturn
 
-from efface.base.environment import Environment
+from efface.base.environment import Environment, Reboot
 from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, insist
 from efface.bundle import backups
+from efface.bundle.originals import is_in_place, tail_if_copied
 from efface.bundle.recovery_log.runs import whole_tail
-from efface.bundle.stores.objects import Conflict, ObjectStore
+from efface.bundle.stores.objects import ObjectStore
 from efface.bundle.succession import follow_moves
 from efface.bundle.tail import Bundle, Tail
 from efface.cluster.bundling.site import Contradicted, Site
@@ -33,6 +34,8 @@ class Provenance:
         self._is_known = False
         self._adopted: c.BundleAdopted | None = None
         self._seen = Signal()
+        self._adoption_at_start: str | None = None  # in the log; None until then
+        self._has_seen = False
 
     def take_word_of_peers(self) -> None:
         """Nodes that have run on have let this one serve, so its log is as current as theirs."""
@@ -47,19 +50,22 @@ class Provenance:
             return
         try:
             async with self._site.within(EXAMINE_S):
-                await examine(bundle, self._site.open_store, self._log.tip.position)
+                await backups.require_original(bundle, self._log.tip.position)
         except backups.PutBack as refusal:
             raise Contradicted(str(refusal)) from None
         self._is_known = True
 
     def see(self, tail: Tail) -> None:
+        has_started_blind, self._has_seen = not self._has_seen and self._adoption_at_start is not None, True
+        if has_started_blind and tail.is_trusted_copy and tail.adoption != self._adoption_at_start:
+            raise Reboot("the node has started on a backup, and must log that with its start")
         if tail.adoption not in ("", self._state.bundle.adoption):
             self._adopted = c.BundleAdopted(tail.adoption, tail.is_trusted_copy)
             self._seen.notify()
             self._env.notices.warning(
                 COPIED,
-                "started on a copy of the recovery bundle. If the cluster ran on after that copy was made, repeat every"
-                " erasure and deletion since, and keep the nodes of the original stopped",
+                f"started on a copy of the recovery bundle. If the cluster ran on after that copy was made, keep the"
+                f" nodes of the original stopped, and {backups.REDO}",
             )
 
     async def run(self) -> NoReturn:
@@ -70,21 +76,26 @@ class Provenance:
                 await self.log_adoption()
 
     async def log_adoption(self) -> None:
+        """That of a backup goes with the node's start, unless the node has run on since before it was put back."""
+        if is_start := self._adoption_at_start is None:
+            self._adoption_at_start = self._state.bundle.adoption
         if command := self._adopted:
-            if command.adoption != self._state.bundle.adoption:
+            if is_start and command.is_on_trust:
+                self._log.trusted_copy = command
+            elif command.adoption != self._state.bundle.adoption:
                 await self._log.reach(await insist(lambda: self._log.propose([command])))
             self._adopted = None
 
 
-async def examine(bundle: Bundle, open_store: OpenStore, position: int) -> None:
-    """Raises PutBack for a copy that needs the word, and adopts any other. The caller's log has come to `position`."""
-    while copy := await backups.copy_from_elsewhere(bundle, position):
-        after = max((await whole_tail(bundle)).position, position)
-        if copy.home and await _original_has_erasure(bundle, open_store, copy, after):
-            raise backups.PutBack(bundle, f"is a copy that lacks erasures of the original in {copy.home.place}")
-        with contextlib.suppress(Conflict):
-            await backups.adopt(bundle, copy, is_trusted=False)
-            break
+async def accept_move(bundle: Bundle, open_store: OpenStore) -> bool:
+    """Takes the operator's word that a copy at another path is the latest. False if it is the original."""
+    if not (copy := await tail_if_copied(bundle, 0)):
+        return False
+    if await is_in_place(bundle, copy):
+        raise backups.PutBack(bundle)
+    if copy.home and await _original_has_erasure(bundle, open_store, copy, (await whole_tail(bundle)).position):
+        raise backups.PutBack(bundle, f"is a copy that lacks erasures of the original in {copy.home.place}")
+    return await backups.adopt(bundle, copy, is_trusted=False)
 
 
 async def _original_has_erasure(bundle: Bundle, open_store: OpenStore, copy: Tail, after: int) -> bool:

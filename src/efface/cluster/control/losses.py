@@ -50,6 +50,11 @@ class Losses(Struct):
     unproven: dict[int, Unproven] = {}  # by shard
     # By shard: the last term that began with no trusted replica, and so may lack acknowledged writes of earlier ones.
     salvaged_in: Annotated[dict[int, int], since(8)] = {}
+    doubted_at: Annotated[int, since(8)] = 0  # the position of the last start of a node whose disk may be old
+
+    def record(self, position: int) -> None:
+        """Every loss comes here, and after_losses.py has what follows from it."""
+        self.latest_at = position
 
     def went_back_at(self, shard: int) -> int:
         """The last position at which all of the shard's replicas may have gone back to older records, or 0."""
@@ -69,7 +74,7 @@ class Losses(Struct):
     def salvage(self, shard: int, position: int) -> None:
         if shard in self.reloading and not self.any_since_restore:
             self.restored_through = position
-        self.latest_at = position
+        self.record(position)
 
     def trust(self, position: int, proven_through: int) -> None:
         self.trusted_starts.append(TrustedStart(max(self.latest_at, self.trusted_at), position, proven_through))
@@ -78,10 +83,11 @@ class Losses(Struct):
     def rescue(self, position: int) -> None:
         """What a fork had logged comes in only here. Trusted folders may lack those writes, so it counts as earlier."""
         if self.trusted_at:
-            self.latest_at = self.trusted_at = position
+            self.trusted_at = position
+            self.record(position)
 
     def reload(self, shards: Iterable[int], position: int) -> None:
-        self.latest_at = position
+        self.record(position)
         for shard in shards:
             self.reloaded_at[shard], self.reloading[shard] = position, None
             for each in self.write_sets, self.merging_partial, self.depleted:

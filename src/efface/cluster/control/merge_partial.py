@@ -7,6 +7,7 @@ every later one. So while fewer than three are trusted, the state lists each set
 
 from collections.abc import Container, Iterable, Sequence
 
+from efface.cluster.control import after_losses
 from efface.cluster.control import commands as c
 from efface.cluster.control.fields import StateFields
 from efface.cluster.control.holders import Discarded, Doubt, Event
@@ -66,6 +67,7 @@ def strike(state: StateFields, node: str, shards: Iterable[int]) -> None:
 def note_revoked(state: StateFields, node: str, shards: Sequence[int]) -> None:
     """The keys of the node's replicas of these shards are to be destroyed."""
     strike(state, node, shards)
+    after_losses.note_revoked(state, node, shards)
     for number in shards if state.version >= STRIKES_ALL_SINCE else ():
         if node in (shard := state.shards[number]).holders and len(without(shard.trusted, node)) < state.min_disks:
             state.losses.depleted[number] = None

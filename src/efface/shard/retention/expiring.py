@@ -15,6 +15,7 @@ from efface.base.errors import Internal, Unavailable
 from efface.base.items import Body, Head, Item, Kind, RecordDetail, artifact_detail, encode_detail
 from efface.base.tasks import now_s, paced_by
 from efface.cluster.control import commands as c
+from efface.cluster.control.after_losses import may_lack_writes
 from efface.engine.catalog import BUCKETS, bucket_of
 from efface.engine.slice import STEP_BYTES, STEP_ITEMS
 from efface.gate.clocks import agreed_time
@@ -93,9 +94,12 @@ class Stretch:
             if now_s() > self._ends_s:
                 return
 
-    def _require_same_rules(self) -> None:
+    def _require_may_delete(self) -> None:
         if self._changed_at != self._state.retention.changed_at(self._tenant):
             raise Unavailable("the tenant's rules of retention have changed during this run")
+        shard, unmerged = self._primary.replica.number, self._primary.members.unmerged()
+        if any(may_lack_writes(self._state, shard, node) for node in unmerged):
+            raise Unavailable("a node that is away may have writes which take some items out of the rules' reach")
 
     def _count(self, **counts: int) -> None:
         self.progress = replace(self.progress, counts=self.progress.counts.plus(c.Expired(**counts)))
@@ -145,7 +149,7 @@ class Stretch:
             return
         while left:
             await primary.propose()  # this process may have missed a change of the rules
-            self._require_same_rules()
+            self._require_may_delete()
             heads = (Head(primary.env.digests.of(tenant, "record", name), Kind.RECORD, deleted=True) for name in left)
             drafts = [Item(head, Body(name, "chunk", [], _NO_DETAIL)) for head, name in zip(heads, left, strict=True)]
             terms = [calls.Terms(versions[name], False, cascade=True, rules_at=self._changed_at) for name in left]
@@ -200,7 +204,7 @@ class Stretch:
                     changes.store(primary, primary.slice(tenant), [redated])
                 count += at_ms <= posted_by_ms
                 if at_ms <= posted_by_ms and not is_dry:
-                    self._require_same_rules()
+                    self._require_may_delete()
                     bereft |= catalog.descendants(key)
                     deleted.append(deleting.delete(primary, primary.slice(tenant), key).head.key)
             if now_s() > self._ends_s or len(deleted) >= ARTIFACTS_A_COMMIT:

@@ -11,8 +11,8 @@ from efface.snapshots.restore.remains import Remains
 
 WORD = "--trust-backup"
 ASK = (
-    f"Only if the old nodes are stopped for good, and you will repeat any erasure that is missing, add {WORD}."
-    " Later certificates then say that they rest on your word"
+    f"Only if the old nodes are stopped for good, and you will place any legal hold that is missing again and then"
+    f" repeat any such erasure, add {WORD}. Later certificates then say that they rest on your word"
 )
 
 
