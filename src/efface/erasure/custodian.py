@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from efface.base import stalls
 from efface.base.duties import keep_up
+from efface.base.errors import Unavailable
 from efface.base.net.rpc import Address
 from efface.base.tasks import TaskGroup, attempt, every, now_s
 from efface.cluster.control import commands as c
@@ -33,6 +34,7 @@ STRAGGLER_S = 5.0
 PASS_S = 3600.0
 CACHE_S = 3.0
 STALLED_S = 300.0  # with no receipt for a shard that is owed one
+FAILING_S = 30.0  # for which every purge of a shard fails, before status tells the cause
 ERASURES_A_RECEIPT = 15_000  # and the rest of their entry; a coordinator completes them in one step
 RECEIPTS_A_PASS = 20
 LEAST_OVERDUE_S = 120.0  # before a node is revoked for not signing: a pass takes time, however soon absent ones are
@@ -49,6 +51,7 @@ class NodeCustodian:
         )
         self._logged = Tombstones.of(self._env)
         self._busy: set[int] = set()
+        self._failures: dict[int, tuple[float, str]] = {}  # by shard: since when its purges fail, and why the last did
         self._shut_out_s: dict[int, float] = {}  # by shard: for how long it has kept an erasure waiting from outside
         self._counted_s = now_s()
         self._first_s: float | None = None  # when the oldest erasure that no pass has taken came
@@ -62,6 +65,7 @@ class NodeCustodian:
             env := self._env,
             signing=self._start_passes,
             releasing=lambda: every(1.0, self._release_former_replicas),
+            telling=lambda: every(1.0, self._tell_failures),
             watching=lambda: stalls.watch(
                 env.notices, "erasures", self._owed_receipts, lambda: STALLED_S + env.settings.purge_interval_s
             ),
@@ -70,6 +74,15 @@ class NodeCustodian:
     def _owed_receipts(self) -> dict[tuple[int, int], str]:
         shards, me = sorted({shard for shard, _ in self._unsigned(())}), self._env.node
         return {(n, self._ledger.signed_through(me, n)): f"signing for erasures on shard {n}" for n in shards}
+
+    async def _tell_failures(self) -> None:
+        owed = {shard for shard, _ in self._unsigned(())} if self._failures else ()
+        self._failures = {shard: failure for shard, failure in self._failures.items() if shard in owed}
+        if stuck := [(n, why) for n, (since_s, why) in self._failures.items() if now_s() > since_s + FAILING_S]:
+            shard, reason = min(stuck)
+            self._env.notices.problem("purges_fail", f"erasures wait, since it cannot purge shard {shard}: {reason}")
+        else:
+            self._env.notices.clear("purges_fail")
 
     def _on_command(self, _: c.Entry, command: c.Command) -> None:
         if isinstance(command, c.Erase):
@@ -144,16 +157,22 @@ class NodeCustodian:
 
     async def _pass(self, positions: list[int], purge_tasks: list[PurgeTask]) -> None:
         async with TaskGroup() as group:
-            cleaning = {
-                group.start(attempt(self._purge_and_verify(calls.PurgeAndVerifyReplica, purge_task))): purge_task.shard
-                for purge_task in purge_tasks
-            }
+            cleaning = {group.start(attempt(self._clean(purge_task))): purge_task.shard for purge_task in purge_tasks}
             while cleaning:
                 done, _ = await asyncio.wait(cleaning, timeout=STRAGGLER_S)
                 finished = {cleaning.pop(task): task.result() for task in list(cleaning) if task in done}
                 if clean := [each for some in finished.values() for each in some or ()]:
                     await attempt(self._sign(positions, clean))
                 self._busy -= finished.keys()
+
+    async def _clean(self, purge_task: PurgeTask) -> list[Clean]:
+        try:
+            clean = await self._purge_and_verify(calls.PurgeAndVerifyReplica, purge_task)
+        except Unavailable as failure:
+            self._failures[purge_task.shard] = self._failures.get(purge_task.shard, (now_s(),))[0], str(failure)
+            raise
+        self._failures.pop(purge_task.shard, None)
+        return clean
 
     async def _purge_and_verify(self, kind: type[calls.PurgeAndVerify], purge_task: PurgeTask) -> list[Clean]:
         """A node's receipt covers its replica and its caches. They come last, since the replica can fill them."""

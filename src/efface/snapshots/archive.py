@@ -128,6 +128,12 @@ class Archive:
             self.catalog.manifests[shard] = await write_manifest(self.site.bundle, self.next_turn(), manifest)
         self.catalog.slices = {}
 
+    async def require_same_head(self) -> None:
+        """As when it was opened, be that missing."""
+        stored = await self.site.bundle.get(HEAD)
+        if (stored and stored.tag) != self._tag:
+            raise Unavailable("the archive's head has changed since it was read")
+
     def require_sound(self) -> None:
         if self._broken:
             raise Unavailable("the archive is being opened again")

@@ -21,6 +21,7 @@ from msgspec import Struct, field
 
 from efface.base.config.layout import Credentials
 from efface.base.config.recovery_key import SNAPSHOTS_KEY
+from efface.bundle import uses
 from efface.bundle.copies import Damaged, either, is_twice, twice
 from efface.bundle.sealing import new_key, seal, unseal
 from efface.bundle.stores.objects import ArchiveError, ObjectStore, fetch
@@ -28,7 +29,7 @@ from efface.snapshots.format.content import ContentFile
 
 T = TypeVar("T")
 
-HEAD = "head"
+HEAD = uses.HEAD
 KEY_FOLDERS = ("manifests", "keys", "log")  # the last only in formats 1 and 2
 LAST = 1 << 62  # past any snapshot's number
 

@@ -19,6 +19,8 @@ from efface.base.tasks import attempt, every, now_s, together
 from efface.bundle.envelopes import public_key_of
 from efface.bundle.stores.objects import ArchiveError, Full, ObjectStore, TakenOver, Unfit, fetch
 from efface.bundle.succession import require_unclaimed
+from efface.bundle.tail import Bundle
+from efface.bundle.uses import InUse, require_no_mirror
 from efface.bundle.write_backups import secret_from
 from efface.cluster.control import calls as control_calls
 from efface.cluster.control import commands as c
@@ -40,7 +42,7 @@ from efface.snapshots.move.moving import ArchiveMover
 from efface.snapshots.restore import seed
 from efface.snapshots.restore.older_bundle import adopt_earlier_copy, drop_earlier_head
 from efface.snapshots.shedding import Shedding
-from efface.snapshots.sites import MARKERS, Sites
+from efface.snapshots.sites import MARKERS, Site, Sites
 from efface.snapshots.status import Outlook
 from efface.snapshots.take import schedule
 from efface.snapshots.take.taking import GIVE_UP_S, fail_snapshot
@@ -311,6 +313,8 @@ class SnapshotLeader:
             await require_unclaimed(site.content, snapshots.own_markers)
             if any(not site.is_own_marker(name) for name in await site.content.names(MARKERS)):
                 raise NotShared(f"{site.content.place} holds another cluster's backups; see `efface snapshot move`")
+            await require_no_mirror(Bundle.of(self._env.config, site.content))
+            await self._require_mounted(site)
             await site.require_no_expiry()
             await self._election.prove_shared(marker := site.new_marker())
             name = snapshots.secret
@@ -323,12 +327,19 @@ class SnapshotLeader:
             await self._follower.propose()  # after the takeover, so no earlier leader can register and write unseen
             if not snapshots.marker:
                 await archive.empty(range(len(self._state.shards)))  # no erasure has reached what it still holds
+                await self._require_mounted(site)
+                await site.require_marker(marker)
                 await self._follower.propose(c.OpenArchive(marker, await self._disowning.unmark_copies(found), name))
                 await self._election.hold()
         except ArchiveError as failure:
-            if not isinstance(failure, NotShared | Unfit) or not snapshots.taking:
+            if not isinstance(failure, NotShared | Unfit | InUse) or not snapshots.taking:
                 raise
             await fail_snapshot(self._follower, snapshots.taking, str(failure))
+
+    async def _require_mounted(self, site: Site) -> None:
+        """All nodes may see the same empty mount point, so only the tail shows that this is the bundle."""
+        if self._state.bundle.shared and not await site.has_tail_in_force(self._env.config, self._state):
+            raise ArchiveError(f"the recovery bundle is missing from {site.bundle.place}")
 
     async def _open(self) -> Archive:
         snapshots, site, secret = self._snapshots, self._sites.at(), await self._secret()
@@ -343,6 +354,10 @@ class SnapshotLeader:
         else:
             raise ArchiveError(f"{site.content.place} or {site.bundle.place} is empty, or not the same storage")
         if archive.catalog.version < known or not archive.catalog.turn:
+            await asyncio.sleep(RETRY_S)  # every snapshot is at stake, so one read must not decide
+            await site.require_marker(marker)
+            await archive.require_same_head()
+            await site.require_marker(marker)
             log.error("the head of the recovery bundle is lost or an old copy, so the snapshots will be taken anew")
             await self._follower.propose(c.ArchiveOutdated(snapshots.taken, len(self._state.shards)))
         await archive.begin(max(self._state.position, known[0] + 1))

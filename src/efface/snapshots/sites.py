@@ -12,7 +12,7 @@ from typing import Protocol, TypeVar
 from efface.base.config import shared
 from efface.base.config.layout import Credentials
 from efface.base.config.settings import PLACE_KEYS, NodeConfig
-from efface.bundle import recovery_records
+from efface.bundle import recovery_records, uses
 from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Full, ObjectStore, TakenOver
 from efface.bundle.tail import Bundle
 from efface.cluster.control.follower import StateFollower
@@ -21,7 +21,7 @@ from efface.snapshots.bundle import HEAD, Head, last_part
 from efface.snapshots.format.content import ContentFile
 
 PARALLEL_SLICES = 8
-MARKERS = "markers"
+MARKERS = uses.MARKERS
 CONTENT = "content-"  # starts the name of the folder that holds an archive's content
 
 _TRIED = "probes/written"

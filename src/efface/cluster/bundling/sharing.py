@@ -16,6 +16,7 @@ from efface.base.tasks import attempt, attempt_all, insist, now_s, to_tick_s
 from efface.bundle import founding, recovery_records
 from efface.bundle.stores.objects import ArchiveError, Conflict
 from efface.bundle.tail import Bundle, Tail, new_origin
+from efface.bundle.uses import require_no_mirror
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.site import Site
 from efface.cluster.control import commands as c
@@ -147,6 +148,7 @@ class Sharing:
         if tail and not self._state.bundle.decided_at and not marker and not await self._site.contains(bundle, tail):
             raise ArchiveError(f"{bundle.store.place} shows that this cluster has been founded before")
         if tail is None:
+            await require_no_mirror(bundle)
             await bundle.store.require_no_history(recovery_records.FOLDER)
             await founding.use_up(self._env.config, bundle.store)
         return bundle, tail or await bundle.swap(Tail(new_origin(), self._state.bundle.generation))

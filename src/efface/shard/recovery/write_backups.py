@@ -467,7 +467,7 @@ class WriteBackups:
         if not self.are_in_use:
             return
         gone, archive = await self._manifest_writer.look(), self._archive
-        lost = [key for key, its in self._known.items() if key in gone or (its.rows and items_key(key) in gone)]
+        lost = [key for key in self._known if key in gone or items_key(key) in gone]
         await self._copy_again(lost, save)
         if archive and self._manifest_writer.held.archive != archive:  # they may be sealed to a lost cluster's key
             await self._copy_again(list(self._known), save)

@@ -33,6 +33,7 @@ from efface.bundle.stores.objects import (
     takes_any_writer,
 )
 from efface.bundle.tail import PARTS, Bundle, Tail
+from efface.bundle.uses import InUse, require_no_mirror
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.snapshots import ArchiveMove
@@ -194,6 +195,10 @@ class ArchiveMover:
 
     async def _require_usable(self, target: Site, archive: Archive | None) -> None:
         source = self._sites.at()
+        for store in (store for store in target.stores if store not in source.stores):
+            if store.place.rstrip("/") in self._env.settings.mirrors:  # it may be away or empty, and join later
+                raise InUse(f"{store.place} is a mirror; take it out of bundle_mirrors, or give another place")
+            await require_no_mirror(Bundle.of(self._env.config, store))
         await self._require_unclaimed(target.content)
         await target.require_no_history()
         if target.bundle is not source.bundle:
@@ -281,13 +286,6 @@ class ArchiveMover:
             # No head from before a restore opens. A tail that is ours, and read after it, shows that it is no later.
             is_abandoned = not self._snapshots.abandoned.keys().isdisjoint(await target.bundle.names(MARKERS))
             in_use = not (tail and is_ours and (tail.moved_to or is_abandoned))
-        mirror = (await gate.read(Bundle.of(self._env.config, target.bundle))).gate
-        if target.bundle.place.rstrip("/") in self._env.settings.mirrors or (
-            mirror and mirror.mirror in known.mirrors.read
-        ):
-            raise ArchiveError(
-                f"{target.bundle.place} is a mirror; take it out of bundle_mirrors, or give another place"
-            )
         if in_use:
             raise ArchiveError(f"{target.bundle.place} holds a recovery bundle already")
 

@@ -6,21 +6,20 @@ from dataclasses import replace
 from efface.base.config.settings import ConfigError
 from efface.bundle.sealing import new_key
 from efface.bundle.stores.objects import ObjectStore
-from efface.bundle.succession import POSITION
-from efface.bundle.tail import TAIL
+from efface.bundle.tail import Bundle
+from efface.bundle.uses import use_of
 from efface.snapshots import slices
 from efface.snapshots.archive import Archive
-from efface.snapshots.bundle import HEAD, Catalog, KeyFile, Manifest, write_manifest
+from efface.snapshots.bundle import Catalog, KeyFile, Manifest, write_manifest
 from efface.snapshots.move.copying import copy
 from efface.snapshots.restore.remains import Remains
 from efface.snapshots.section import Section, Ticket
-from efface.snapshots.sites import MARKERS
 
 
-async def require_vacant(*stores: ObjectStore) -> None:
-    for store in stores:
-        if any([await store.get(name) for name in (HEAD, TAIL, POSITION)]) or await store.names(MARKERS):
-            raise ConfigError(f"a drill needs places of its own, and {store.place} is in use")
+async def require_vacant(*places: Bundle) -> None:
+    for place in places:
+        if use := await use_of(place):
+            raise ConfigError(f"a drill needs places of its own, and {place.store.place} is in use: it holds {use}")
 
 
 async def export(remains: Remains, snapshot: str, content: ObjectStore, bundle: ObjectStore) -> bytes:

@@ -346,7 +346,7 @@ async def _export(
         if any(Path(place).is_relative_to(store.place) for store in remains.site.stores):
             raise ConfigError(f"a drill only reads the cluster's places, and {place} lies in one of them")
     content, bundle = map(open_store, places)
-    await drill.require_vacant(content, bundle)
+    await drill.require_vacant(remains.log.at(content), remains.log.at(bundle))
     generation = remains.state.bundle.generation + 1
     if gathering := _gathering(found):
         secret, findings = await gathering.save(replace(remains.site, content=content, bundle=bundle))
