@@ -23,7 +23,8 @@ An only mirror is still dropped. That changes no write's quorum, and ends the re
 
 **One mirror.** Demanding two places for every erasure would end what one mirror is for, since the bundle and the snapshots often
 share their storage. So the control log's runs also go to the snapshots' place, as without a mirror, and a reply waits up to 0.5 s for any
-two of the three. After one such wait has failed, none waits until a run has reached two places again. Such a run says `is_mirrored`, since
+two of the three. Once that wait has run out, replies wait only 0.1 s until a run has reached two places again. Not waiting at all then let
+the first erasure after an outage rest on one place. Such a run says `is_mirrored`, since
 its start proves nothing about the bundle alone: a restore uses it as a mirror's, and asks for the word if its start is missing. As a
 plain note it would have refused, with no word to help, a restore whose only mirror was destroyed.
 

@@ -10,6 +10,7 @@ from efface.base.tasks import attempt
 from efface.bundle.recovery_log.gate import GATE
 from efface.cluster.control.mirrors import Mirrors
 from efface.cluster.recording.needs import Barrier
+from efface.snapshots.restore import restoration
 from tests.simulation.archive import SlowStore
 from tests.simulation.bundle.test_mirrors import BUCKET, FOLDER, joined, problems, require_nothing_undone, work_on
 from tests.simulation.mirror_faults import place_away, unsettled
@@ -114,6 +115,29 @@ def test_a_loss_while_an_emptied_mirror_joins_again_needs_the_word_only_if_there
         await require_nothing_undone(shop, 2)
 
     script()
+
+
+@simulated(bundle_mirrors=BOTH)
+async def test_a_restore_reads_a_former_mirror_too_and_keeps_the_two_of_the_setting(shop):
+    world = shop.world
+    await joined(shop)
+    taken, world.stores["/third"] = await shop.snapshot(), SlowStore("/third", world.random)
+    with patch.object(Barrier, "is_passed", return_value=False):
+        await shop.ask("put_settings", {"bundle_mirrors": f"{FOLDER},/third"})
+        await reach("the change", lambda: "/third" in known(shop).written.values())
+        await work_on(shop, 2, 0)
+        destroy(world)
+    source = restoration.Source
+    with patch.object(restoration, "Source", lambda *a, **k: source(*a, **k | {"mirrors": [BUCKET, FOLDER, "/third"]})):
+        await shop.restore(taken)
+    await require_nothing_undone(shop, 2)
+
+
+def test_a_mirror_that_has_joined_again_has_all_of_the_control_log_that_its_reader_lacks():
+    both, sets = {"3-old": FOLDER, "12-new": FOLDER}, [["3-old"], ["12-new"]]
+    joined_again, joining = (Mirrors({mark: FOLDER}, both, False, write_sets=sets) for mark in ("12-new", "3-old"))
+    assert joined_again.suffice_for_control_log(["12-new"]) and not joined_again.suffice(["12-new"])
+    assert not joined_again.suffice_for_control_log(["3-old"]) and not joining.suffice_for_control_log(["12-new"])
 
 
 def test_readers_need_a_mirror_of_each_set_that_writers_may_have_used():

@@ -39,6 +39,12 @@ class Mirrors(Struct):
         """Whether the home and these mirrors have every write. One mirror of a set does, be it of one or of two."""
         return all(map(set(marks).intersection, self.sets_to_meet))
 
+    def suffice_for_control_log(self, marks: Iterable[str]) -> bool:
+        """For a reader that has the log as far as this state, and so all that a mirror took before it was emptied."""
+        found = set(marks)
+        earlier = {old for old in self.read for mark in found if self.has_joined_again(old, mark)}
+        return self.suffice(found | earlier)
+
     def may_write_to(self, marks: Iterable[str]) -> bool:
         """Whether every reader is already bound to find what the home and these mirrors acknowledge."""
         wanted = set(marks)

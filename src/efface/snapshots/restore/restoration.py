@@ -17,6 +17,7 @@ import time
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
 
@@ -27,7 +28,7 @@ from efface.base.config import layout, shared
 from efface.base.config.abandonments import Abandonment
 from efface.base.config.authority import inherit
 from efface.base.config.files import write_file
-from efface.base.config.settings import PLACE_KEYS, ConfigError, NodeConfig, Settings, parse_settings
+from efface.base.config.settings import MAX_MIRRORS, PLACE_KEYS, ConfigError, NodeConfig, Settings, parse_settings
 from efface.bundle import succession
 from efface.bundle.stores.objects import ArchiveError
 from efface.bundle.stores.places import open_store
@@ -138,7 +139,16 @@ async def survey(source: Source, log_file: BinaryIO | None = None) -> Survey:
 
 def _mirrors_of(source: Source) -> list[str]:
     places = (place if "://" in place else os.path.abspath(place) for place in source.mirrors)
-    return parse_settings({"bundle_mirrors": ",".join(places)}).mirrors
+    parsed = (parse_settings({"bundle_mirrors": place}).mirrors for place in places)  # former ones may be needed too
+    return list(dict.fromkeys(chain.from_iterable(parsed)))
+
+
+async def _mirrors_to_keep(source: Source) -> list[str]:
+    """Of more than the setting takes, those that the old cluster's last named."""
+    if len(given := _mirrors_of(source)) <= MAX_MIRRORS:
+        return given
+    setting = (await survey(source)).remains.state.settings.values.get("bundle_mirrors", "")
+    return [place for place in parse_settings({"bundle_mirrors": setting}).mirrors if place in given]
 
 
 def _has_write_backups(source: Source, remains: Remains) -> bool:
@@ -220,7 +230,7 @@ async def restore(
             raise ConfigError(f"{min(given)} is what is restored from; `efface snapshot move` can change it later")
         settings = {**settings, "snapshot_dir": source.snapshots, "bundle_path": source.bundle}
     # A drill must not inherit the cluster's mirrors.
-    settings = {"bundle_mirrors": "" if mode == "drill" else ",".join(_mirrors_of(source)), **settings}
+    settings = {"bundle_mirrors": "" if mode == "drill" else ",".join(await _mirrors_to_keep(source)), **settings}
     _require_foundable(root, addresses, settings)
     findings: Findings | None
     with tempfile.TemporaryFile() as log_file:  # the log holds no personal data
