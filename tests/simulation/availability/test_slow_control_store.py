@@ -6,7 +6,9 @@ import itertools
 import pytest
 
 from efface.base.tasks import attempt, attempt_all
+from efface.cluster.control.spacing import UNBROKEN_APPENDS
 from tests.fakes.control_store import MemoryControlStore
+from tests.simulation.control_log.test_proposals import propose
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
 
@@ -73,3 +75,12 @@ async def test_an_appender_that_is_never_idle_lets_another_voter_in(shop, mishap
     else:
         shop.cut(("n2", "n1"))
         assert await erase_steadily(shop, ["n2"], 20) == 1
+
+
+@simulated(etcd_writes_per_s=200)
+async def test_a_proposal_that_comes_during_the_appenders_pause_waits_only_for_its_end(shop):
+    shop.world.etcd_capacity.latency_s = 0.1
+    for _ in range(3 * UNBROKEN_APPENDS):
+        began_s = shop.world.loop.now_s
+        await propose(shop.world, "n1")
+        assert shop.world.loop.now_s < began_s + 0.5

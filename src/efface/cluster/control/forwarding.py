@@ -35,12 +35,11 @@ class Forwarding:
         while True:
             for node, copy in self._copies.items():
                 if copy.reply.done() and not copy.has_failed:
-                    appenders.for_replies.note(now_s() - copy.sent_s)
+                    appenders.note_reply(now_s() - copy.sent_s)
                     return copy.reply.result()
-                seems_lost = now_s() > copy.sent_s + appenders.for_replies.seconds
+                seems_lost = now_s() > copy.sent_s + appenders.seems_lost_after_s(self.call.deadline_s - copy.sent_s)
                 if node not in self._passed and (copy.has_failed or seems_lost):
                     self._passed.add(node)
-                    appenders.for_replies.note(now_s() - copy.sent_s)  # or a slow store would never teach it
                     appenders.look(node)
             appender, left_s = appenders.first(but=self._passed), self.call.deadline_s - now_s()
             if left_s <= 0 or not (appender or appenders.waits_for_voters):
@@ -54,6 +53,8 @@ class Forwarding:
             await asyncio.wait([appenders.change, *news], timeout=min(LATE_S, left_s), return_when="FIRST_COMPLETED")
 
     def close(self) -> None:
+        if self._copies and now_s() >= self.call.deadline_s - LATE_S:  # or a very slow store would teach nothing
+            self._appenders.note_reply(now_s() - min(copy.sent_s for copy in self._copies.values()))
         for copy in self._copies.values():
             if not copy.reply.cancel():
                 copy.reply.exception()  # taken, or the loop would report it

@@ -24,7 +24,7 @@ from efface.cluster.control.proposals import PROPOSAL_S
 from efface.cluster.control.state import ClusterState
 
 FORWARD_S = 0.4  # the least time for which a voter may be silent, or stuck in one append
-SLOW_FORWARD_S = 2.0  # the most for its silence, and the least for a reply while it says that it can append
+SLOW_FORWARD_S = 2.0  # the most for its silence, and the usual for a reply while it says that it can append
 LATE_S = 0.15  # after which a forwarded proposal has its appender looked at, and then again and again
 PATIENCE, TIMES_KEPT = 4, 8
 LAST_RESORT_S = 2.0
@@ -62,7 +62,7 @@ class LogAppenders:
         self._ahead_s: dict[str, float] = {}  # how far at least each watched voter's clock is ahead of ours
         self._looks, self._looked_s = SingleFlight[str, None](), dict[str, float]()
         self._for_looks = Patience(FORWARD_S, SLOW_FORWARD_S)
-        self.for_appends, self.for_replies = Patience(FORWARD_S, PROPOSAL_S), Patience(SLOW_FORWARD_S, PROPOSAL_S)
+        self.for_appends, self._for_replies = Patience(FORWARD_S, PROPOSAL_S), Patience(FORWARD_S, PROPOSAL_S)
         self._aside_until_s, self._shunned_s = 0.0, -math.inf
         self.change: asyncio.Future[None] = asyncio.get_running_loop().create_future()  # of whom to forward to
         env.net.handle(PassOver, lambda call: self._shun(call.node))
@@ -97,6 +97,16 @@ class LogAppenders:
         appenders, has_vote = self._before_me()
         are_stuck = self._shunned.issuperset(appenders) and not self._refusing.isdisjoint(appenders)
         return not has_vote and are_stuck and now_s() < self._shunned_s + LAST_RESORT_S
+
+    def note_reply(self, took_s: float) -> None:
+        """Or the time for which none came. A prompt one shows that the store is slow no longer."""
+        if took_s < LATE_S:
+            self._for_replies = Patience(FORWARD_S, PROPOSAL_S)
+        self._for_replies.note(took_s)
+
+    def seems_lost_after_s(self, life_s: float) -> float:
+        """Of a copy whose voter says that it can append. Unless the store is slow, that leaves time for another way."""
+        return max(self._for_replies.seconds, min(SLOW_FORWARD_S, life_s / 2))
 
     def send(self, appender: str, call: calls.Forward) -> asyncio.Future[calls.Appended] | None:
         """None until a look has given the appender's clock. The call's deadline is by this node's."""
