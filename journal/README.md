@@ -58,6 +58,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [A real failed `fdatasync`](failed-syncs.md)
 - [One log for everything](control-log.md)
 - [What an entry of the log costs](log-entries.md)
+- [One node appends, however slow etcd is](one-appender.md)
 - [Why searches stalled as a purge began](purge-start.md)
 - [A proposal lands in the control log once](proposals-land-once.md)
 - [What bounds each message](messages.md)
@@ -168,6 +169,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Moving the bundle without a gap](succession.md)
 - [The recovery bundle as the outside witness](outside-witness.md)
 - [One recovery log for the cluster, with mirrors](recovery-log.md)
+- [The cluster reads its recovery log once](shared-reads.md)
 - [The lease of the bundle, and the wait after a restore](bundle-lease.md)
 - [The look for a claim leaves the usual search's path](recent-values.md)
 - [Every cluster has a bundle, and how a lone node founds one](founding.md)

@@ -26,6 +26,7 @@ COMPUTED |= {"shard", "simulation", "storage", "test_models.py"}
 SERIAL = "upgrade"
 # These files take minutes, and their tests share no fixture. They go first, and each test goes to any free worker.
 LONG = (
+    "simulation/availability/test_overloads.py",
     "deploy/test_pods.py",
     "upgrade/test_rolling.py",
     "cluster/test_damaged_folders.py",

@@ -15,6 +15,10 @@ from efface.bundle.tail import Tail, link_of
 from tests.bundle.test_tail import ENTRIES, bundle_in, filled, flipped, short_waits  # noqa: F401
 
 
+async def entries_in(bundle):
+    return (await anext(reading.entries_by_shard([bundle], [0])))[1]
+
+
 def entry(number, size=10, shard=0):
     return Entry(shard, 0, 1, number, bytes([number]) * size)
 
@@ -74,7 +78,7 @@ def test_a_reader_of_one_shard_fetches_only_the_segments_that_may_hold_it(tmp_pa
             name = segments.new_name(sum({record.mask for record in records}))
             await bundle.store.swap(name, segments.frame(bundle, 0, records), None)
         with patch.object(bundle.store, "get", wraps=bundle.store.get) as get:
-            assert await reading.shard_entries([bundle], 0) == ([entry(1), entry(2)], True)
+            assert await entries_in(bundle) == ([entry(1), entry(2)], True)
         assert get.call_count == 2
 
     asyncio.run(main())
@@ -96,7 +100,7 @@ def test_a_listed_segment_counts_as_deleted_only_once_a_listing_with_the_gate_la
             return None
 
         with patch.object(store, "get", missing):
-            return await reading.shard_entries([bundle], 0)
+            return await entries_in(bundle)
 
     if fate == "unmounted":
         with pytest.raises(ArchiveError, match="has gone"):
@@ -125,7 +129,7 @@ def test_a_claim_closes_each_gate_and_takes_what_only_a_mirror_has(tmp_path):
         claimed = await succession.claim(bundle, mirrors=[mirror])
         assert (claimed.position, claimed.entries[-1]) == (tail.position + 1, b"next")
         assert await runs.strays(bundle, claimed, [last, stray]) == [b"forked"]
-        assert (await reading.shard_entries([bundle], 0)).entries == [entry(1)]
+        assert (await entries_in(bundle)).entries == [entry(1)]
         for place in bundle, mirror:
             found = (await gate.read(place)).gate
             assert (found.generation, found.is_open) == (claimed.generation, False)

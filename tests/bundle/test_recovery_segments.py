@@ -94,3 +94,16 @@ def test_sorting_keeps_every_recovery_record_and_leaves_a_person_in_about_one_sm
     # Unsorted, each would be in 11.
     assert sum(len(people_in(its)) for its in recovery_segments.values()) < 2.2 * len(people)
     assert sum(len(seal_recovery_segment(KEY, its, 1)) for its in recovery_segments.values()) < 26 * 60_000
+
+
+@pytest.mark.parametrize("subjects", [1000, 70_000])
+def test_recovery_segments_of_records_with_many_subjects_are_small_and_need_no_more_sorting(subjects):
+    rng = random.Random(1)
+    heavy = [
+        RecoveryRecord(rng.randbytes(16), Did.WRITE, 1, rng.randbytes(16 * subjects)) for _ in range(10**6 // subjects)
+    ]
+    light = [RecoveryRecord(rng.randbytes(16), Did.WRITE, 1, rng.randbytes(16)) for _ in range(3000)]
+    cut = list(sorting.cut(rows_of((ACME, each) for each in heavy + light)))
+    assert sum(map(len, cut)) == len(heavy) + len(light)
+    assert max(len(seal_recovery_segment(KEY, its, 1)) for its in cut) < max(1 << 20, 6 * 16 * subjects)
+    assert not sorting.due({new_key(): sorting.summary_of(its) for its in cut})

@@ -8,7 +8,7 @@ half, so a new primary needs no manifest before it writes. Its signature keeps a
 import contextlib
 import hashlib
 import struct
-from collections.abc import Container
+from collections.abc import Container, Sequence
 from itertools import groupby
 from typing import NamedTuple
 
@@ -19,8 +19,8 @@ from msgspec import Struct, field
 from efface.base.tasks import paced
 from efface.bundle.envelopes import Envelope, open_envelope
 from efface.bundle.recovery_log.reading import Entries
-from efface.bundle.recovery_log.segments import Entry
-from efface.bundle.recovery_records import Commit, RecoveryManifest, RecoveryRecords
+from efface.bundle.recovery_log.segments import Entry, Stamp
+from efface.bundle.recovery_records import Commit, RecoveryManifest, RecoveryRecords, weight_of_all
 
 ENTRIES_A_STEP = 16
 
@@ -36,6 +36,10 @@ class Changes(Struct, array_like=True, frozen=True):
     items: bytes = b""
     is_whole: bool = True  # else some of its items may rely on those of the next
 
+    @property
+    def size(self) -> int:
+        return len(self.items) + weight_of_all(self.recovery_records)
+
 
 class Unfolded(NamedTuple):
     """The entries after a checkpoint."""
@@ -43,10 +47,26 @@ class Unfolded(NamedTuple):
     terms: list[list[Changes]]  # the oldest first
     is_whole: bool
     ends: dict[tuple[int, int], int]  # by generation and term: the last number with none missing before it
+    # For each of `changes`, the stamp of a checkpoint that ends with it, if one may.
+    stamps: Sequence[Stamp | None] = ()
 
     @property
     def changes(self) -> list[Changes]:
         return [each for term in self.terms for each in term]
+
+    def parts(self, least_bytes: int, end: Stamp) -> list[tuple[Stamp, "Unfolded"]]:
+        """Each may be folded by itself, in this order. With the stamp of that checkpoint, and the last with `end`."""
+        parts, stamps, terms, size = [], iter(self.stamps), list[list[Changes]](), 0
+        for term in self.terms:
+            terms.append([])
+            for changes in term:
+                terms[-1].append(changes)
+                size += changes.size
+                if (stamp := next(stamps)) and size >= least_bytes:
+                    ends = {its: last for its, last in self.ends.items() if its < stamp[:2]}
+                    parts.append((stamp, Unfolded(terms, self.is_whole, ends)))
+                    terms, size = [[]], 0
+        return [*parts, (end, Unfolded(terms, self.is_whole, self.ends))]
 
     def last_commit(self, manifest: RecoveryManifest) -> Commit:
         commits = (each.commit for each in reversed(self.changes))
@@ -77,7 +97,7 @@ def open_entry(entry: Entry, manifest: RecoveryManifest, signers: Container[byte
 
 async def unfolded(found: Entries, manifest: RecoveryManifest, signers: Container[bytes] | None = None) -> Unfolded:
     """The recovery manifest must have been read after the entries, or a checkpoint may have deleted some in between."""
-    terms, is_whole = list[list[Changes]](), found.is_whole
+    terms, is_whole, stamps = list[list[Changes]](), found.is_whole, list[Stamp | None]()
     ends = {manifest.folded[:2]: manifest.folded[2]}
     later = (entry for entry in found.entries if entry.stamp > manifest.folded)
     for term, entries in groupby(later, lambda entry: entry.stamp[:2]):
@@ -90,8 +110,11 @@ async def unfolded(found: Entries, manifest: RecoveryManifest, signers: Containe
             unbroken += 1
         is_intact = numbers == opened.keys() and all(each.saved <= unbroken for each in opened.values())
         terms.append(_without_loose_items(opened, unbroken) if is_intact else list(opened.values()))
+        may_end = {number for number, each in opened.items() if is_intact and each.is_whole and number <= unbroken}
+        own = [(term[0], term[1], number) if number in may_end else None for number in opened]
+        stamps += [*own[:-1], (term[0], term[1] + 1, 0)] if opened else []
         is_whole, ends[term] = is_whole and is_intact, unbroken
-    return Unfolded(terms, is_whole, ends)
+    return Unfolded(terms, is_whole, ends, stamps)
 
 
 def _without_loose_items(opened: dict[int, Changes], unbroken: int) -> list[Changes]:

@@ -45,6 +45,7 @@ _NAME = re.compile(rf"({FOLDER}|{COUNTS})/[0-9]+/(binder|[0-9a-f]{{32}})")
 _AGE = struct.Struct(">QQ")  # in the open before a manifest: a position of the log, and a count of its writer's writes
 _SIGNATURE_BYTES = 64
 _Count = Annotated[int, Meta(ge=0, lt=1 << 62)]
+_RECOVERY_RECORD_BYTES = 32
 
 
 class Did(IntEnum):
@@ -172,6 +173,15 @@ class RecoveryManifest(Struct, array_like=True, frozen=True):
             return stored
         mended = (twice(copy) for copy in (data[:half], data[half:]))
         return Stored(next((each for each in mended if hash_of(each) == self.hashes.get(key)), b""), stored.tag)
+
+
+def weight_of(recovery_record: RecoveryRecord) -> int:
+    """About its bytes."""
+    return _RECOVERY_RECORD_BYTES + len(recovery_record.subjects or b"")
+
+
+def weight_of_all(recovery_records: RecoveryRecords) -> int:
+    return sum([weight_of(recovery_record) for some in recovery_records.values() for recovery_record in some])
 
 
 def hash_of(segment: bytes) -> bytes:

@@ -10,12 +10,18 @@ from tests.simulation.fleet import Fleet, give_each_node_a_core, in_fleet
 MEASURED_S = COLLECT_S  # so it has a round of the collector, and one of purges
 
 
-async def cut_power(world, names, for_s):
-    for name in names:
-        world.machines[name].kill(power=True)
+async def cut_power(world, names, for_s, but=()):
+    for machine in map(world.machines.get, names):
+        machine.holds += 1  # which stops its member of etcd
+        machine.kill(power=True)
     await asyncio.sleep(for_s)
-    for name in names:
-        world.machines[name].start()
+    for machine in (world.machines[name] for name in names if name not in but):
+        machine.holds -= 1
+        machine.start()
+
+
+def zone(world):
+    return [name for name, its in world.machines.items() if its.config.me.zone == "zone1"]
 
 
 async def etcd_stalls(world):
@@ -32,7 +38,26 @@ async def the_appender_loses_power(world):
 
 
 async def a_zone_loses_power(world):
-    await cut_power(world, [name for name, its in world.machines.items() if its.config.me.zone == "zone1"], 5)
+    await cut_power(world, zone(world), 5)
+
+
+async def the_bucket_stalls(world):
+    world.bucket_capacity.stall(8)
+    await asyncio.sleep(8)
+
+
+async def all_lose_power(world):
+    await cut_power(world, list(world.machines), 2)
+    await asyncio.sleep(MEASURED_S)
+
+
+async def all_lose_power_and_a_zone_stays_down(world):
+    await cut_power(world, list(world.machines), 2, but=zone(world))
+    await asyncio.sleep(MEASURED_S)
+
+
+OF_ETCD = etcd_stalls, etcd_stalls_for_long, the_appender_loses_power, a_zone_loses_power
+OF_THE_BUCKET = the_bucket_stalls, all_lose_power, all_lose_power_and_a_zone_stays_down
 
 
 @pytest.fixture(autouse=True)
@@ -40,7 +65,7 @@ def cores(monkeypatch):
     give_each_node_a_core(monkeypatch)
 
 
-@pytest.mark.parametrize("fault", [etcd_stalls, etcd_stalls_for_long, the_appender_loses_power, a_zone_loses_power])
+@pytest.mark.parametrize("fault", [*OF_ETCD, *OF_THE_BUCKET])
 @in_fleet
 async def test_the_rates_return_to_normal(shop, fault):
     await (fleet := Fleet(shop)).start()

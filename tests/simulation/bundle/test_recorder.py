@@ -226,7 +226,7 @@ async def test_a_move_takes_along_what_only_the_recovery_log_has(shop, abandon):
     await shop.snapshot()
     await shop.store(deletion("gone"))
     old = shop.bundle
-    before = (await reading.shard_entries([Bundle.of(world.config, old)], 0)).entries
+    before = (await anext(reading.entries_by_shard([Bundle.of(world.config, old)], [0])))[1].entries
     copied = set()
     world.stores["/new"] = new = SlowStore("/new", world.random)
     with patch.object(new, "swap", wraps=new.swap) as swap:

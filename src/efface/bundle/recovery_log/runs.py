@@ -52,6 +52,8 @@ async def strays(bundle: Bundle, whole: Tail, runs: list[Run]) -> list[bytes]:
 
 async def whole_tail(bundle: Bundle, runs: Iterable[Run] = (), generation: int = 0) -> Tail:
     """With all that was acknowledged so far, if the mirrors' `runs` are given. `generation` is the reader's."""
-    runs = [*runs, *(await control_runs([bundle])).runs]
-    tail = await bundle.require()
-    return continued(tail, counting(tail, runs, generation))
+    runs, tail = list(runs), await bundle.require()
+    while True:
+        own = (await control_runs([bundle], after := tail.position)).runs
+        if (tail := await bundle.require()).position >= after:  # or else the runs that were skipped may count
+            return continued(tail, counting(tail, [*runs, *own], generation))

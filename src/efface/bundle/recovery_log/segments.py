@@ -1,10 +1,12 @@
 """The recovery log's objects. A segment is a series of frames, each of which holds the records of one group commit.
 
 In a bucket a segment has one frame. In a folder the first is written whole and the rest are appended, so the last may
-be torn. Its name has a mask of what it may hold, so that a reader of one shard skips most.
+be torn. Its name has a mask of what it may hold, so that a reader of one shard skips most. From version 8 a bucket's
+also says where its runs end, so that a reader of the control log skips all that the tail has.
 """
 
 import contextlib
+import math
 import re
 import secrets
 import struct
@@ -25,7 +27,7 @@ SHARD_BITS = 127
 CONTROL = 1 << SHARD_BITS  # in a mask
 TWICE_BYTES = 32 << 10  # a frame up to this size is stored twice, so that damage in one spot costs nothing
 
-_NAME = re.compile(rf"(?:{FOLDER}|{COPIES})/([0-9a-f]{{32}})-[0-9a-f]{{16}}")
+_NAME = re.compile(rf"(?:{FOLDER}|{COPIES})/([0-9a-f]{{32}})-[0-9a-f]{{16}}(?:-([0-9]+))?")
 _MAGIC = b"efface-frame-1\n"
 _HEAD = struct.Struct(f">{len(_MAGIC)}s16sII")  # then the key's salt, the frame's number and its length
 _CHECKSUM = struct.Struct(">I")
@@ -90,8 +92,27 @@ def mask_of(shard: int) -> int:
     return 1 << shard % SHARD_BITS
 
 
-def new_name(mask: int) -> str:
-    return f"{FOLDER}/{mask:032x}-{secrets.token_hex(8)}"
+def mask_of_all(shards: Iterable[int]) -> int:
+    return sum(set(map(mask_of, shards)))
+
+
+def new_name(mask: int, last: int = 0) -> str:
+    """`last` is a position that none of its runs will ever pass, if one is known."""
+    return f"{FOLDER}/{mask:032x}-{secrets.token_hex(8)}" + (f"-{last}" if last else "")
+
+
+def _parsed(name: str) -> re.Match[str]:
+    parts = _NAME.fullmatch(name)
+    assert parts, f"{name} is no segment's name"
+    return parts
+
+
+def mask_in(name: str) -> int:
+    return int(_parsed(name)[1], 16)
+
+
+def last_in(name: str) -> float:
+    return int(last) if (last := _parsed(name)[2]) else math.inf
 
 
 def copy_of(name: str) -> str:

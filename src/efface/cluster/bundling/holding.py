@@ -5,6 +5,7 @@ goes by the tail to find the recovery log.
 """
 
 import asyncio
+from collections import defaultdict
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -12,8 +13,8 @@ from msgspec.structs import replace
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.tasks import attempt_all
-from efface.bundle.recovery_log import segments
-from efface.bundle.recovery_log.segments import CONTROL, Run
+from efface.bundle.recovery_log.reading import control_names
+from efface.bundle.recovery_log.segments import Run
 from efface.cluster.bundling import calls
 from efface.cluster.bundling.appender import WAIT_S, Appender
 from efface.cluster.bundling.site import Site
@@ -21,6 +22,7 @@ from efface.cluster.control.log import Log
 from efface.cluster.recording.collector import Collector
 from efface.cluster.recording.places import Place
 from efface.cluster.recording.recorder import FENCE_S, MIRROR_FENCE_S, Recorder, enough
+from efface.cluster.recording.rounds import STALL_S
 from efface.cluster.recording.writer import Outcome
 
 SECOND_PLACE_S = 0.5  # for which a reply waits for a second place, beside one mirror
@@ -44,6 +46,7 @@ class Holding:
         self._appender, self._recorder, self._collector = appender, recorder, collector
         self._recorded = self.noted = 0
         self._latest: _Recording | None = None
+        self._turns = defaultdict[Place, asyncio.Lock](asyncio.Lock)
         self._has_second_place = True  # as of the last run that has shown it
         env.net.handle(calls.AppendToBundle, self.append)
 
@@ -124,8 +127,10 @@ class Holding:
         async def shut_out(place: Place, timeout_s: float) -> None:
             async with place.within(timeout_s):
                 await place.change(lambda gate: replace(gate, start=max(gate.start, (position, link))))
-                names = await segments.names_in(place.bundle.store, CONTROL)
-            await self._collector.rescue(place, names)
+            async with self._turns[place]:  # each voter asks after a power cut, and the first one's reads are kept
+                async with place.within(STALL_S):
+                    names = await control_names(place.bundle.store)
+                await self._collector.rescue(place, names)
 
         await self._appender.append(position)
         await shut_out(self._recorder.places.home, FENCE_S)

@@ -16,11 +16,11 @@ from efface.base.config.settings import Member
 from efface.base.environment import Environment
 from efface.base.errors import Unavailable
 from efface.base.net.rpc import Call
-from efface.base.tasks import Signal, attempt, attempt_all
+from efface.base.tasks import Signal, attempt, attempt_all, paced
 from efface.bundle.recovery_log import gate
-from efface.bundle.recovery_log.reading import control_runs
+from efface.bundle.recovery_log.reading import control_names, control_runs, read
 from efface.bundle.recovery_log.runs import whole_tail
-from efface.bundle.recovery_log.segments import Run
+from efface.bundle.recovery_log.segments import Run, last_in
 from efface.bundle.stores.objects import ArchiveError, ObjectStore
 from efface.bundle.succession import ABANDONMENT, LOOK_LASTS_S, POSITION, follow_moves
 from efface.bundle.tail import Bundle
@@ -31,7 +31,7 @@ from efface.cluster.control.placement import REPLICAS
 
 PATIENCE_S = 3.0
 SHORT_LOOK_S = 0.3  # for another node's call, which must not fail for a bundle that hangs
-NOTES_S = 1.0
+NOTES_S, NOTES_AT_ONCE = 1.0, 8
 LOOK_S = 60.0
 CANNOT_TELL = (
     "this node reaches neither a majority of the control nodes nor the recovery bundle, so it cannot tell whether the"
@@ -129,8 +129,9 @@ class Revocations:
                 bundle, tail = await follow_moves(first, self._open_store, only_reads=True)
                 if tail is None or tail.origin != known.origin or tail.is_incoming:
                     return not known.shared
+                seen = tail.position
                 while True:  # the tail names a mirror before anything is written to it
-                    found = await self._runs_in_mirrors(bundle, mirrors := self._mirrors())
+                    found = await self._runs_in_mirrors(bundle, mirrors := self._mirrors(), seen)
                     tail = await whole_tail(bundle, chain.from_iterable(found.values()), known.generation)
                     after = max(known.holds, self._read[1] if self._read[0] == tail.origin else 0)
                     async for page in bundle.pages(tail, after):
@@ -138,6 +139,7 @@ class Revocations:
                         self._read = tail.origin, (after := after + len(page))
                     if self._mirrors() == mirrors:
                         break
+                noted = max(noted, seen)  # the mirrors were read only from there
         except (ArchiveError, TimeoutError):
             return not known.shared
         self._home_read_at_s = began_s if tail.position >= noted else self._home_read_at_s
@@ -153,13 +155,13 @@ class Revocations:
                     mirrors.read, mirrors.is_settled, mirrors.write_sets = mirrors.read | change.read, False, []
         return mirrors
 
-    async def _runs_in_mirrors(self, bundle: Bundle, mirrors: Mirrors) -> dict[str, list[Run]]:
+    async def _runs_in_mirrors(self, bundle: Bundle, mirrors: Mirrors, after: int) -> dict[str, list[Run]]:
         """Those of each mirror that answers, by its mark."""
 
         async def runs_in(mark: str, place: str) -> list[Run] | None:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(NOTES_S):
-                    found = await control_runs([mirror := bundle.at(self._open_store(place))])
+                    found = await control_runs([mirror := bundle.at(self._open_store(place))], after)
                     seen = (await gate.read(mirror)).gate
                     # This node has the entry of the new mark, and so all that the old one acknowledged before.
                     is_read = seen and (seen.mirror == mark or mirrors.has_joined_again(mark, seen.mirror))
@@ -171,15 +173,18 @@ class Revocations:
 
     async def _noted_position(self) -> int:
         """How far the snapshots' place says that the log has come. The status must not need that place."""
-        env, position = self._env, 0
+        env, origin, position = self._env, self._log.state.bundle.origin, 0
         with contextlib.suppress(ArchiveError, TimeoutError):
             async with asyncio.timeout(NOTES_S):
                 beside = Bundle.of(env.config, self._open_store(env.settings.snapshot_dir))
                 for name in POSITION, ABANDONMENT:
-                    if (note := await beside.read(name)) and note.origin == self._log.state.bundle.origin:
+                    if (note := await beside.read(name)) and note.origin == origin:
                         position = max(position, note.position)
-                runs = (await control_runs([beside])).runs
-                position = max([position, *(run.after for run in runs if run.origin == self._log.state.bundle.origin)])
+                latest_first = sorted(await control_names(beside.store, position), key=last_in, reverse=True)
+                async for names in paced(latest_first, NOTES_AT_ONCE):
+                    async for _, opened in read(beside, [name for name in names if last_in(name) > position]):
+                        runs = (run for run in opened.records if isinstance(run, Run) and run.origin == origin)
+                        position = max([position, *(run.after for run in runs)])
         return position
 
     def _note(self, page: list[bytes]) -> None:

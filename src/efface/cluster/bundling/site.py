@@ -8,7 +8,7 @@ from itertools import chain
 
 from efface.base.environment import Environment
 from efface.base.tasks import attempt, attempt_all, now_s
-from efface.bundle.recovery_log import reading, segments
+from efface.bundle.recovery_log import reading
 from efface.bundle.recovery_log.gate import GATE
 from efface.bundle.recovery_log.runs import continued, counting
 from efface.bundle.recovery_log.segments import Run
@@ -94,27 +94,32 @@ class Site:
         """
         is_contained = await self._follow(bundle, tail)
         if not self._has_compared:
-            tail = await self.whole(bundle)
+            tail = await self.whole(bundle, tail.position)
             self._has_compared = is_contained = is_contained and await self._follow(bundle, tail)
         if not is_contained:
             await self._require_no_stray(bundle, tail)
         return is_contained
 
-    async def whole(self, bundle: Bundle) -> Tail:
-        """The tail, continued by the recovery log. A mirror that is away must not keep the nodes from starting."""
+    async def whole(self, bundle: Bundle, after: int = 0) -> Tail:
+        """The tail, which has been seen at this position, continued by the recovery log.
+
+        A mirror that is away must not keep the nodes from starting.
+        """
         known, found = self._state.bundle, self._runs
         mirrors = (bundle.at(self.open_store(place)) for place in dict.fromkeys(known.mirrors.read.values()))
-        await attempt_all(self._read_mirror(mirror, found) for mirror in mirrors)
-        await _read_runs(bundle, found)
+        await attempt_all(self._read_mirror(mirror, found, after) for mirror in mirrors)
+        await _read_runs(bundle, found, after)
         tail, self._runs = await bundle.require(), {}
+        if tail.position < after:
+            raise ArchiveError(f"the recovery bundle in {bundle.store.place} has just gone back")
         return continued(tail, counting(tail, chain(*found.values()), known.generation))
 
-    async def _read_mirror(self, mirror: Bundle, found: dict[str, list[Run]]) -> None:
+    async def _read_mirror(self, mirror: Bundle, found: dict[str, list[Run]], after: int) -> None:
         """To its end, while it answers. It takes longest after an outage of the bundle, when it alone has the most."""
         async with self.within(MIRROR_S, mirror.store.place):
             await mirror.store.get(GATE)
         async with self.within(MIRROR_STEP_S, mirror.store.place) as limit:
-            await _read_runs(mirror, found, lambda: limit.reschedule(now_s() + MIRROR_STEP_S))
+            await _read_runs(mirror, found, after, lambda: limit.reschedule(now_s() + MIRROR_STEP_S))
 
     async def _require_no_stray(self, bundle: Bundle, tail: Tail) -> None:
         """Copies of the nodes' own etcd may commit one entry that was under way, and that the cluster then dropped.
@@ -146,10 +151,10 @@ class Site:
 
 
 async def _read_runs(
-    place: Bundle, found: dict[str, list[Run]], note_answer: Callable[[], None] = lambda: None
+    place: Bundle, found: dict[str, list[Run]], after: int, note_answer: Callable[[], None] = lambda: None
 ) -> None:
     """It goes on where a try was cut short, since no segment is deleted until the nodes have started."""
-    names = [name for name in await segments.names_in(place.store, segments.CONTROL) if name not in found]
+    names = [name for name in await reading.control_names(place.store, after) if name not in found]
     async for name, opened in reading.read(place, names):
         found[name] = [record for record in opened.records if isinstance(record, Run)]
         note_answer()

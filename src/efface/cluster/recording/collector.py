@@ -5,21 +5,21 @@ A segment in a folder can still grow. So its epoch is ended after it is listed, 
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 from msgspec.structs import replace
 
-from efface.base.tasks import TaskGroup, attempt, attempt_all
+from efface.base.tasks import TaskGroup, attempt, attempt_all, now_s
 from efface.bundle.recovery_log import gate as gates
 from efface.bundle.recovery_log import reading, segments
-from efface.bundle.recovery_log.segments import Run
+from efface.bundle.recovery_log.segments import Run, Stamp
 from efface.bundle.stores.objects import Full, takes_any_writer
 from efface.cluster.control import commands as c
 from efface.cluster.control.log import Log
 from efface.cluster.control.rescue import rescued
 from efface.cluster.recording import calls
-from efface.cluster.recording.needs import Barrier, End, Needs
+from efface.cluster.recording.needs import Barrier, End, Needs, overdue
 from efface.cluster.recording.places import Place
 from efface.cluster.recording.recorder import Recorder
 
@@ -27,7 +27,7 @@ log = logging.getLogger(__name__)
 
 COLLECT_S = 15.0
 ASK_S = 3.0
-STEP_S, LONG_STEP_S = 10.0, 300.0
+STEP_S, LONG_STEP_S = 30.0, 300.0
 READS_A_ROUND = 2000
 DAMAGED = "recovery_log_damaged"
 
@@ -36,12 +36,13 @@ Known = dict[str, Needs | Barrier]  # by segment. A damaged one may need anythin
 
 
 class Collector:
-    def __init__(self, own: Log, recorder: Recorder, checkpoint: Callable[[int], Awaitable[object]]) -> None:
-        """`checkpoint` returns once the tail holds the control log through a position, and that is noted."""
+    def __init__(self, own: Log, recorder: Recorder, checkpoint: Callable[[int, bool], Awaitable[object]]) -> None:
+        """`checkpoint` returns once the tail holds the control log through a position and, if asked, that is noted."""
         self._log, self._state, self._recorder, self._checkpoint = own, own.state, recorder, checkpoint
         self._env, self._places = recorder.places.control.env, recorder.places
         self._known: dict[Place, Known] = {}
         self._full: set[Place] = set()  # at their last round
+        self._covers = Covers()  # as they were last told
 
     @property
     def is_in_charge(self) -> bool:
@@ -68,9 +69,9 @@ class Collector:
         if not any(isinstance(needs, Barrier) for known in self._known.values() for needs in known.values()):
             self._env.notices.clear(DAMAGED)
 
-    async def covers(self) -> Covers:
+    async def covers(self, overdue: dict[int, Stamp] | None = None) -> Covers:
         """As the shards' primaries tell them, once they have applied the log as far as this node has."""
-        env, call = self._env, calls.GetCovers(self._state.position)
+        env, call = self._env, calls.GetCovers(self._state.position, overdue or {})
         stores = dict.fromkeys(env.store_of(shard.primary, number) for number, shard in enumerate(self._state.shards))
         found = Covers()
         for answer in await attempt_all(env.net.call(store, call, ASK_S) for store in stores):
@@ -85,7 +86,9 @@ class Collector:
             raise
         self._full.discard(place)
         needs_shards = any(isinstance(needs, Barrier) or needs.stamps for needs in known.values())
-        covers = await self.covers() if needs_shards else {}
+        firsts = (its for name, its in known.items() if isinstance(its, Needs) and name.startswith(gates.FOLDER))
+        covers = await self.covers(overdue(firsts, self._covers)) if needs_shards else {}
+        self._covers |= covers
         due = {
             name: needs
             for name, needs in known.items()
@@ -114,7 +117,8 @@ class Collector:
         """Has the tail take the control log's entries in these segments. Returns those whose entries it has."""
         names = [name for name, some in ends.items() if not any(map(self._is_ahead, some))]
         await self.rescue(place, [name for name in names if any(map(self._is_stray, ends[name]))])
-        await self._checkpoint(self._log.tip.position)
+        # Only a restore that lacks the home needs the note, so the home's log shrinks without the snapshots' place.
+        await self._checkpoint(self._log.tip.position, place is not self._places.home)
         return names
 
     async def _survey(self, place: Place, known: Known) -> None:
@@ -125,7 +129,8 @@ class Collector:
             known |= {name: written.pop(name) for name in names if name in written}
             for name in known.keys() - set(names):
                 del known[name]
-            new = [name for name in names if name not in known][:READS_A_ROUND]
+            unknown = (name for name in names if name not in known)
+            new = sorted(unknown, key=lambda name: name.partition("/")[2])[:READS_A_ROUND]  # each beside its copy
             if new and not takes_any_writer(store):
                 await place.change(lambda gate: replace(gate, epoch=gates.new_epoch()))
         async with place.within(LONG_STEP_S):
@@ -146,11 +151,12 @@ class Collector:
     def _is_stray(self, end: End) -> bool:
         return self._is_ours(end.origin, end.generation) and end.link not in (b"", self._log.feed.link(end.position))
 
-    async def rescue(self, place: Place, names: Iterable[str]) -> None:
+    async def rescue(self, place: Place, names: list[str]) -> None:
         """Adds to the log what is irrevocable of the entries in these segments that have forked from it."""
         strays = dict[bytes, c.Entry]()
-        async with place.within(STEP_S):
-            async for _, contents in reading.read(place.bundle, names):
+        async with place.within(STEP_S) as limit:
+            async for _, contents in place.reader.read(names):
+                limit.reschedule(now_s() + STEP_S)
                 runs = (each for each in contents.records if isinstance(each, Run))
                 for run in (run for run in runs if self._is_ours(run.origin, run.generation)):
                     for position, raw in enumerate(run.entries, run.after + 1):

@@ -12,6 +12,7 @@ from efface.base.environment import Environment
 from efface.base.tasks import attempt
 from efface.bundle.recovery_log import gate as gates
 from efface.bundle.recovery_log.gate import Gate, Seen
+from efface.bundle.recovery_log.reading import Reader
 from efface.bundle.stores.objects import ArchiveError, Conflict, ObjectStore
 from efface.bundle.tail import Bundle
 from efface.cluster.control.state import ClusterState
@@ -30,12 +31,13 @@ class Control(NamedTuple):
 class Place:
     def __init__(self, control: Control, bundle: Bundle, mirror: str = "") -> None:
         self.control, self._state, self.bundle, self.mirror = control, control.state, bundle, mirror
+        self.reader = Reader(bundle)
 
     @contextlib.asynccontextmanager
-    async def within(self, timeout_s: float) -> AsyncIterator[None]:
+    async def within(self, timeout_s: float) -> AsyncIterator[asyncio.Timeout]:
         try:
-            async with asyncio.timeout(timeout_s):
-                yield
+            async with asyncio.timeout(timeout_s) as limit:
+                yield limit
         except TimeoutError:
             raise ArchiveError(f"{self.bundle.store.place} does not answer") from None
 

@@ -5,32 +5,35 @@ whose recorder is slow just asks the next (routing.py).
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from copy import copy
-from functools import cache
+from functools import cache, partial
 from typing import TypeVar
 
-from efface.base.errors import Unavailable
-from efface.base.tasks import attempt_all
-from efface.bundle.recovery_log import gate as gates
+from efface.base.errors import Overloaded, Unavailable
+from efface.base.tasks import TaskGroup
 from efface.bundle.recovery_log import reading
 from efface.bundle.recovery_log.reading import Entries
 from efface.bundle.recovery_log.segments import Record
-from efface.bundle.stores.objects import ArchiveError
 from efface.cluster.recording import calls
 from efface.cluster.recording.places import Place, Places
+from efface.cluster.recording.rounds import Rounds
 from efface.cluster.recording.writer import Outcome, Writer
 
 T = TypeVar("T")
 
 FENCE_S, MIRROR_FENCE_S = 10.0, 3.0
-READ_S = 120.0
+REPLY_BYTES = 32 << 20  # of one shard's entries in one place. Its own process reads more
 
 
 class Recorder:
     def __init__(self, places: Places) -> None:
         self.places, self._control, self._state = places, places.control, places.control.state
         self.writer: Callable[[Place], Writer] = cache(Writer)
+        self._rounds: Callable[[Place], Rounds] = cache(
+            lambda place: Rounds(place, MIRROR_FENCE_S if place.mirror else FENCE_S)
+        )
 
     def serve(self, may_serve: Callable[[], bool]) -> None:
         """Takes the calls of other processes."""
@@ -44,7 +47,7 @@ class Recorder:
             return handle
 
         self._control.env.net.handle(calls.RecordEntry, guarded(self.record_entry))
-        self._control.env.net.handle(calls.ReadEntries, guarded(self.read_entries))
+        self._control.env.net.handle(calls.ReadEntries, guarded(partial(self.read_entries, most_bytes=REPLY_BYTES)))
 
     def record(self, record: Record) -> Outcome:
         outcomes = [self.writer(place).submit(record) for place in self.places.written]
@@ -60,27 +63,25 @@ class Recorder:
         if (entry.generation, entry.term) != (state.bundle.generation, state.shards[entry.shard].term):
             raise Unavailable(f"shard {entry.shard} has a newer primary")
 
-    async def read_entries(self, call: calls.ReadEntries) -> Entries:
+    async def read_entries(self, call: calls.ReadEntries, most_bytes: float = math.inf) -> Entries:
+        """Raises Overloaded if a place has more than so much of the shard."""
+
+        async def in_mirror(place: Place) -> Entries | None:
+            try:
+                return await self._rounds(place).read(call, most_bytes)
+            except Overloaded:
+                raise
+            except Unavailable:
+                return None
+
         await self._control.reach(call.position)
         known, mirrors = copy(self._state.bundle.mirrors), self.places.read_mirrors
-        others = asyncio.ensure_future(attempt_all(self._read(place, call, MIRROR_FENCE_S) for place in mirrors))
-        try:
-            home = await self._read(self.places.home, call, FENCE_S)
-            found = {place.mirror: its for place, its in zip(mirrors, await others, strict=True) if its}
-        finally:
-            others.cancel()
+        async with TaskGroup() as group:
+            others = {place.mirror: group.start(in_mirror(place)) for place in mirrors}
+            home = await self._rounds(self.places.home).read(call, most_bytes)
+        found = {mark: its for mark, other in others.items() if (its := other.result())}
         is_whole = home.is_whole and known.suffice(mark for mark, its in found.items() if its.is_whole)
         return Entries(reading.merged([home, *found.values()]).entries, is_whole)
-
-    async def _read(self, place: Place, call: calls.ReadEntries, fence_s: float) -> Entries:
-        """A move may have taken the segments away meanwhile, so the gate must be open afterwards too."""
-        async with place.within(fence_s):
-            await (place.fence(call.position) if call.fences else place.open())
-        async with place.within(READ_S):
-            found = await reading.shard_entries([place.bundle], call.shard)
-            if not place.is_open((await gates.read(place.bundle)).gate):
-                raise ArchiveError(f"the recovery log in {place.bundle.store.place} has been closed")
-        return found
 
 
 def enough(outcomes: Sequence[Outcome], needed: int) -> Outcome:

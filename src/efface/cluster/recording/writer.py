@@ -152,8 +152,8 @@ class Writer:
     def _needs_copy(self, mask: int) -> bool:
         return bool(mask & ~CONTROL) and self._place.takes_copies
 
-    async def _create(self, mask: int, frame: bytes) -> list[str]:
-        name = segments.new_name(mask)
+    async def _create(self, mask: int, frame: bytes, last: int = 0) -> list[str]:
+        name = segments.new_name(mask, last)
         names = [name, segments.copy_of(name)] if self._needs_copy(mask) else [name]
         await together(*(self._bundle.store.swap(each, frame, None) for each in names))
         return names
@@ -162,8 +162,10 @@ class Writer:
         store = self._bundle.store
         if not self._is_open:
             await self._place.open()
-        names = await self._create(batch.mask, segments.frame(self._bundle, 0, batch.records))
-        self.written |= dict.fromkeys(names, Needs.of(batch.records))
+        needs = Needs.of(batch.records)
+        last = max((end.position for end in needs.ends), default=0) if self._place.control.state.version >= 8 else 0
+        names = await self._create(batch.mask, segments.frame(self._bundle, 0, batch.records), last)
+        self.written |= dict.fromkeys(names, needs)
         while len(self.written) > REMEMBERED:
             del self.written[next(iter(self.written))]
         self._is_open = is_open = await self._place.counts(self._gate_in(await store.get(GATE)))

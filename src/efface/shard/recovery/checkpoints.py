@@ -5,6 +5,7 @@ It takes this term's from memory and the slices. Those of earlier terms are read
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple, NoReturn, Protocol
 
@@ -12,6 +13,8 @@ from msgspec.structs import replace
 
 from efface.base.errors import Unavailable
 from efface.base.tasks import Signal, insist
+from efface.bundle.entries import Unfolded
+from efface.bundle.recovery_log.segments import Stamp
 from efface.bundle.recovery_records import Commit, RecoveryManifest, RecoveryRecords
 from efface.cluster.control.reloads import needs_proof
 from efface.shard.recovery.completeness import (
@@ -31,6 +34,7 @@ from efface.shard.replica import Replica
 CHECKPOINT_S = 6.0
 PROMPT_S = 3.0
 RETRY_S = 0.25
+FOLD_BYTES = 8 << 20  # of earlier terms' entries, in one change of the recovery manifest
 
 
 class Cut(NamedTuple):
@@ -71,6 +75,7 @@ class Checkpoints:
         self._wanted = self._begun = self._ended = 0
         self._due, self._progress = Signal(), Signal()
         self._has_earlier, self._turn = False, asyncio.Lock()
+        self._parts = deque[tuple[Stamp, Unfolded]]()  # of earlier terms' entries, until they are folded
         self._doomed_keys: set[bytes] = set()
         self._obstacle = ""
         self.are_prompt = True  # false from one that has failed or was slow, until the next has landed
@@ -168,32 +173,54 @@ class Checkpoints:
         )
 
     async def fold_earlier(self) -> None:
-        """It takes nothing from the slices, so it serves a shard that has lost them too."""
+        """It takes nothing from the slices, so it serves a shard that has lost them too.
+
+        Each part is a checkpoint, so neither a failure nor a successor begins anew.
+        """
         async with self._turn:
             if self._has_earlier:
                 return
-            earlier = await self._manifest_writer.earlier_entries()
-            if must_prove := needs_proof(self._state, self._shard):  # the recovery manifest would keep the gap
-                if not earlier.is_whole:
-                    raise Incomplete(NO_ENTRIES)
-                if self._manifest_writer.held.has_gap:
-                    raise Incomplete(NO_MANIFEST)
-                await self._primary.propose()  # a witness may have been recalled meanwhile
-            ends = ends_of(self._state, self._shard, self._manifest_writer.held, earlier.ends)
-            if must_prove:
-                require_witnessed(self._state, self._shard, ends, self._term - 1)
-            if lacks_accepted_writes(self._state, self._shard, ends):
-                self._write_backups.note_loss()
-            with self._manifest_writer.writing() as writing:
-                write_backups = await self._write_backups.file(writing, earlier.terms)
-
-                def edit(manifest: RecoveryManifest) -> RecoveryManifest:
-                    manifest = replace(
-                        manifest, write_backups=manifest.write_backups | dict.fromkeys(write_backups), ends=ends
-                    )
-                    manifest = replace(manifest, has_gap=manifest.has_gap or not earlier.is_whole)
-                    return self._folded(manifest, 0, earlier.last_commit(manifest))
-
-                await self._recovery_segments.add(united(*(each.recovery_records for each in earlier.changes)), edit)
+            own = self._state.bundle.generation, self._term, 0
+            self._parts = self._parts or deque((await self._read_earlier()).parts(FOLD_BYTES, own))
+            while self._parts:
+                stamp, part = self._parts[0]
+                if len(self._parts) == 1:
+                    await self._fold(part, None)
+                elif stamp > self._manifest_writer.held.folded:  # or else a try has landed, and then failed
+                    await self._fold(part, stamp)
+                self._parts.popleft()
             self._has_earlier = True
             self._log.cover(self._shard, self._term, 0)
+
+    async def _read_earlier(self) -> Unfolded:
+        earlier = await self._manifest_writer.earlier_entries()
+        if must_prove := needs_proof(self._state, self._shard):  # the recovery manifest would keep the gap
+            if not earlier.is_whole:
+                raise Incomplete(NO_ENTRIES)
+            if self._manifest_writer.held.has_gap:
+                raise Incomplete(NO_MANIFEST)
+            await self._primary.propose()  # a witness may have been recalled meanwhile
+        ends = ends_of(self._state, self._shard, self._manifest_writer.held, earlier.ends)
+        if must_prove:
+            require_witnessed(self._state, self._shard, ends, self._term - 1)
+        if lacks_accepted_writes(self._state, self._shard, ends):
+            self._write_backups.note_loss()
+        return earlier
+
+    async def _fold(self, part: Unfolded, stamp: Stamp | None) -> None:
+        """The last part has no stamp. Until that, the signers of earlier terms must not be dropped."""
+        ends = ends_of(self._state, self._shard, self._manifest_writer.held, part.ends)
+        with self._manifest_writer.writing() as writing:
+            write_backups = await self._write_backups.file(writing, part.terms)
+
+            def edit(manifest: RecoveryManifest) -> RecoveryManifest:
+                manifest = replace(
+                    manifest, write_backups=manifest.write_backups | dict.fromkeys(write_backups), ends=ends
+                )
+                manifest = replace(manifest, has_gap=manifest.has_gap or not part.is_whole)
+                commit = part.last_commit(manifest)
+                return (
+                    replace(manifest, folded=stamp).with_commit(commit) if stamp else self._folded(manifest, 0, commit)
+                )
+
+            await self._recovery_segments.add(united(*(each.recovery_records for each in part.changes)), edit)

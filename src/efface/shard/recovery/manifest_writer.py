@@ -14,6 +14,7 @@ from functools import partial
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from efface.base.backoff import with_backoff
 from efface.base.errors import Unavailable
 from efface.base.tasks import TaskGroup, paced
 from efface.bundle.entries import Unfolded, unfolded
@@ -100,17 +101,24 @@ class ManifestWriter:
     async def latest(self, shard: int) -> tuple[RecoveryManifest, Unfolded]:
         """With the entries after it. A key may have been logged or dropped just now, so they are doubted twice."""
         for is_last in False, True:
-            found = await self.access.recovery_log.read(shard, fence=False)
-            manifest = await self.peek(shard)
+            found, manifest = await self._entries_then_manifest(shard)
             if (later := await self._open(shard, found, manifest)).is_whole or is_last or not found.is_whole:
                 break
             await self.propose()
         return manifest, later
 
+    async def _entries_then_manifest(self, shard: int) -> tuple[Entries, RecoveryManifest]:
+        """A first look at the manifest spares it the entries that are folded, and stay for the sake of other shards."""
+        manifest = await self.peek(shard)
+        while True:
+            found = await self.access.recovery_log.read(shard, fence=False, after=(after := manifest.folded))
+            if (manifest := await self.peek(shard)).folded >= after:
+                return found, manifest
+
     async def earlier_entries(self) -> Unfolded:
         """Afterwards no other entry of an earlier term is acknowledged."""
         await self.claim()
-        entries, is_whole = await self.access.recovery_log.read(self._shard, fence=True)
+        entries, is_whole = await self.access.recovery_log.read(self._shard, fence=True, after=self.held.folded)
         own = self._state.bundle.generation, self._term, 0
         return await self._open(
             self._shard, Entries([each for each in entries if each.stamp < own], is_whole), self.held
@@ -127,7 +135,8 @@ class ManifestWriter:
         manifest = manifest or self.held
         async for some in paced(keys, PARALLEL):
             async with TaskGroup() as group:
-                reads = [group.start(self.access.read(self._shard, recovery_segment_of(shard, key))) for key in some]
+                steps = (partial(self.access.read, self._shard, recovery_segment_of(shard, key)) for key in some)
+                reads = [group.start(with_backoff(step)) for step in steps]
             for key, read in zip(some, reads, strict=True):
                 yield key, manifest.checked(key, read.result())
 

@@ -5,8 +5,7 @@ from collections.abc import Iterable
 from itertools import chain
 from typing import NamedTuple
 
-from efface.bundle.recovery_records import RecoveryRecord, RecoveryRecords
-from efface.shard.recovery.recovery_segments import weight_of
+from efface.bundle.recovery_records import RecoveryRecord, RecoveryRecords, weight_of
 
 ENTRY_BYTES = 256 << 10
 RECORDS_A_NOTE = 2048

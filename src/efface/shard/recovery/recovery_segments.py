@@ -5,12 +5,14 @@ A recovery segment is dropped as its successor is listed, or once every snapshot
 
 import asyncio
 from collections.abc import AsyncIterator, Collection, Iterable
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 
+from efface.base.backoff import with_backoff
 from efface.base.errors import Unavailable
-from efface.base.tasks import paced, together
+from efface.base.tasks import paced, paced_by, together
 from efface.bundle.recovery_records import (
     PARALLEL,
     Commit,
@@ -18,6 +20,7 @@ from efface.bundle.recovery_records import (
     RecoveryRecord,
     RecoveryRecords,
     recovery_segment_of,
+    weight_of_all,
 )
 from efface.bundle.recovery_segments import (
     Rows,
@@ -40,17 +43,12 @@ RECENT_BYTES = 8 << 10  # then the recovery records in the manifest go into a se
 LOOK_S = 1.0
 SEGMENTS_A_STEP = 64
 SEGMENTS_A_CHANGE = 256
-_RECOVERY_RECORD_BYTES = 32
 
 Written = dict[bytes, Summary]  # recovery segments that the recovery manifest does not list yet
 
 
-def weight_of(recovery_record: RecoveryRecord) -> int:
-    return _RECOVERY_RECORD_BYTES + len(recovery_record.subjects or b"")
-
-
-def _weight(recovery_records: RecoveryRecords) -> int:
-    return sum([weight_of(recovery_record) for some in recovery_records.values() for recovery_record in some])
+def _count_of(pair: tuple[bytes, RecoveryRecord]) -> int:
+    return sorting.count_of(pair[1].subjects or b"")
 
 
 def _rows_of(recovery_records: RecoveryRecords) -> Rows:
@@ -87,7 +85,7 @@ class RecoverySegments:
         """Its primary may be replacing them, so a segment is lost only if the manifest goes on listing it."""
         seen, missed = set[bytes](), set[bytes]()
         while True:
-            (manifest, later), count = await self._manifest_writer.latest(shard), len(missed)
+            (manifest, later), count = await with_backoff(partial(self._manifest_writer.latest, shard)), len(missed)
             yield manifest.recent
             for changes in later.changes:
                 yield changes.recovery_records
@@ -124,7 +122,7 @@ class RecoverySegments:
     ) -> None:
         recent, spilled = (
             (RecoveryRecords(), recovery_records)
-            if spills or _weight(recovery_records) >= RECENT_BYTES
+            if spills or weight_of_all(recovery_records) >= RECENT_BYTES
             else (recovery_records, RecoveryRecords())
         )
 
@@ -136,8 +134,8 @@ class RecoverySegments:
                 Written(),
                 ((tenant, recovery_record) for tenant, some in spilled.items() for recovery_record in some),
             )
-            async for some in paced(pairs, sorting.RECOVERY_RECORDS_A_STEP):
-                parts = [rows_of(part) async for part in paced(some, sorting.SEGMENT_RECORDS)]
+            async for some in paced_by(pairs, sorting.RECOVERY_RECORDS_A_STEP, _count_of):
+                parts = [rows_of(part) async for part in paced_by(some, sorting.SEGMENT_RECORDS, _count_of)]
                 new |= await self._write(writing, sorting.cut(np.concatenate(parts)))
             await self._relist((), new, None, edit)
 

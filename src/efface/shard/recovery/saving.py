@@ -102,7 +102,9 @@ class Saving:
         if tenant not in self._admitted and self._state.bundle.shared:
             await self._replica.follower.bundled(self._state.tenants[tenant].shaped_at)
             self._admitted.add(tenant)
-        if self._notes.unsaved_bytes > UNRECORDED_BYTES or self._notes.unfolded_bytes > UNFOLDED_BYTES:
+        if is_overdue := self._log.is_overdue(self._replica.number):
+            self.checkpoints.want()
+        if is_overdue or self._notes.unsaved_bytes > UNRECORDED_BYTES or self._notes.unfolded_bytes > UNFOLDED_BYTES:
             raise Overloaded(f"too many writes to shard {self._replica.number} wait for the recovery bundle")
 
     # Asking and waiting

@@ -13,7 +13,8 @@ from numpy.typing import NDArray
 from efface.base.digests import DIGEST_BYTES
 from efface.bundle.recovery_segments import Rows, Whose, people_in
 
-SEGMENT_RECORDS = 2048  # at most. One with under a quarter of them is in no run
+SEGMENT_RECORDS = 2048  # about, at most. One with under a quarter of them is in no run
+SUBJECTS_A_RECORD = 16  # wherever recovery records are counted here, so many subjects count as one more
 RECOVERY_RECORDS_A_STEP = 8 * SEGMENT_RECORDS
 # A pass rewrites the run, so it waits until the others are a share of all. It holds those in memory.
 LEAST_UNSORTED, UNSORTED_SHARE, MOST_UNSORTED = 2 * SEGMENT_RECORDS, 1 / 8, 128 * SEGMENT_RECORDS
@@ -38,6 +39,17 @@ def starts_of(digests: bytes) -> NDArray[np.uint32]:
     return np.sort(np.frombuffer(digests, np.uint32)[:: DIGEST_BYTES // 4])
 
 
+def count_of(subjects: bytes) -> int:
+    """For a recovery record with these. It is capped, so that `cut` leaves no segment too small for the run."""
+    return min(1 + len(subjects) // (SUBJECTS_A_RECORD * DIGEST_BYTES), max(SEGMENT_RECORDS // 4, 1))
+
+
+def _counts(rows: Rows) -> NDArray[np.int64]:
+    counts, are_shared = np.ones(len(rows), np.int64), rows["whose"] == Whose.SHARED
+    counts[are_shared] = [count_of(subjects) for subjects, _ in rows["rest"][are_shared].tolist()]
+    return counts
+
+
 def _places(rows: Rows) -> NDArray[np.uint64]:
     tenant, person = (np.ascontiguousarray(rows[name]).view("<u8")[::2] for name in ("tenant", "person"))
     places: NDArray[np.uint64] = tenant << np.uint64(_PERSON_BITS) | person >> np.uint64(64 - _PERSON_BITS)
@@ -47,13 +59,18 @@ def _places(rows: Rows) -> NDArray[np.uint64]:
 def summary_of(rows: Rows) -> Summary:
     places = _places(rows)[rows["whose"] >= Whose.ONES]
     span = (int(places.min()), int(places.max())) if len(places) else None
-    return Summary(tuple(dict.fromkeys(rows["tenant"].tolist())), starts_of(b"".join(people_in(rows))), len(rows), span)
+    subjects = starts_of(b"".join(people_in(rows)))
+    return Summary(tuple(dict.fromkeys(rows["tenant"].tolist())), subjects, int(_counts(rows).sum()), span)
 
 
 def cut(rows: Rows) -> Iterator[Rows]:
     """Into sorted recovery segments of about one size."""
     order = _places(rows).argsort(kind="stable")
-    return (rows[some] for some in np.array_split(order, max(1, -(-len(rows) // SEGMENT_RECORDS))))
+    totals = _counts(rows)[order].cumsum()
+    total = int(totals[-1]) if len(rows) else 0
+    pieces = -(-total // SEGMENT_RECORDS)
+    ends = totals.searchsorted([total * piece // pieces for piece in range(1, pieces)], side="right")
+    return (rows[some] for some in np.split(order, ends))
 
 
 def due(recovery_segments: dict[bytes, Summary]) -> tuple[list[bytes], list[bytes]] | None:
@@ -79,11 +96,11 @@ def steps(run: dict[bytes, Summary], unsorted: Rows) -> Iterator[tuple[list[byte
     places = _places(unsorted)
     order = places.argsort(kind="stable")
     ends = places[order].searchsorted(np.array([its.span[0] for its in run.values() if its.span][1:], np.uint64))
-    keys, first, count = list[bytes](), 0, 0
+    keys, first, count, totals = list[bytes](), 0, 0, np.append(0, _counts(unsorted)[order].cumsum())
     for key, end in zip(run or [b""], [*ends.tolist(), len(order)], strict=True):
         if keys or end > first:
             keys += [key] * bool(run)
             count += run[key].recovery_records if run else 0
-        if end > first and (count + end - first >= RECOVERY_RECORDS_A_STEP or end == len(order)):
+        if end > first and (count + totals[end] - totals[first] >= RECOVERY_RECORDS_A_STEP or end == len(order)):
             yield keys, unsorted[order[first:end]]
             keys, first, count = [], end, 0

@@ -102,7 +102,7 @@ class Gathering:
         state, counts = self._state, Counter[str]()
         earlier = [await self._remains.section(shard) for shard in range(len(state.shards)) if self._base]
         fresh = count(((state.last_term + TERMS_LOST_AT_MOST - 1) << TERM_SHIFT) + 1)  # the restore skips this term
-        posts = {shard: await last_posts(self._remains.places, shard) for shard in state.bundle.manifests}
+        posts = await last_posts(self._remains.places, state.bundle.manifests)
         for key, tenant in state.tenants.items():
             if tenant.gone:
                 continue

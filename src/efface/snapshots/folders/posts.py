@@ -3,9 +3,11 @@
 Old folders may lack such a post.
 """
 
+from collections.abc import Iterable
+
 from efface.base.tasks import paced, together
 from efface.bundle.entries import unfolded
-from efface.bundle.recovery_log.reading import shard_entries
+from efface.bundle.recovery_log.reading import Entries, entries_by_shard
 from efface.bundle.recovery_records import (
     PARALLEL,
     Did,
@@ -18,9 +20,12 @@ from efface.bundle.recovery_segments import open_recovery_segment, recovery_reco
 from efface.bundle.tail import Bundle
 
 
-async def last_posts(places: list[Bundle], shard: int) -> dict[bytes, int]:
-    """Their seqnos, by the artifacts' keys. The restore has already said if any recovery records are lost."""
-    bundle, entries = places[0], await shard_entries(places, shard)
+async def last_posts(places: list[Bundle], shards: Iterable[int]) -> dict[int, dict[bytes, int]]:
+    """Their seqnos, by shard and artifact's key. The restore has already said if any recovery records are lost."""
+    return {shard: await _of_shard(places[0], shard, its) async for shard, its in entries_by_shard(places, shards)}
+
+
+async def _of_shard(bundle: Bundle, shard: int, entries: Entries) -> dict[bytes, int]:
     manifest = (await read_manifest(bundle, shard, bundle.store.get))[0] or RecoveryManifest()
     posts = dict[bytes, int]()
 

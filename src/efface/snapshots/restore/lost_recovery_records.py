@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from efface.base.tasks import paced, together
 from efface.bundle.entries import unfolded
-from efface.bundle.recovery_log.reading import shard_entries
+from efface.bundle.recovery_log.reading import Entries, entries_by_shard
 from efface.bundle.recovery_records import (
     PARALLEL,
     RecoveryManifest,
@@ -22,8 +22,8 @@ from efface.snapshots.restore.remains import Remains
 
 async def doubt_of_recovery_records(remains: Remains, copies: Sequence[Copy] | None) -> str:
     """`copies` are those in the folders, or None if the restore is from a snapshot alone."""
-    for shard in remains.state.bundle.manifests:
-        if lack := await _lack(remains.places, shard, copies):
+    async for shard, entries in entries_by_shard(remains.places, remains.state.bundle.manifests):
+        if lack := await _lack(remains.places[0], shard, entries, copies):
             return (
                 f"{remains.log.store.place} has lost facts of shard {shard} ({lack}), so deleted records may come"
                 " back, and an erasure may miss a record that is written again"
@@ -31,8 +31,8 @@ async def doubt_of_recovery_records(remains: Remains, copies: Sequence[Copy] | N
     return ""
 
 
-async def _lack(places: list[Bundle], shard: int, copies: Sequence[Copy] | None) -> str:
-    bundle, lost = places[0], set[bytes]()
+async def _lack(bundle: Bundle, shard: int, entries: Entries, copies: Sequence[Copy] | None) -> str:
+    lost = set[bytes]()
 
     async def read() -> RecoveryManifest | None:
         return (await read_manifest(bundle, shard, bundle.store.get))[0]
@@ -44,7 +44,6 @@ async def _lack(places: list[Bundle], shard: int, copies: Sequence[Copy] | None)
         ):
             lost.add(key)
 
-    entries = await shard_entries(places, shard)
     count = open_count(bundle, shard, await bundle.store.get(count_of(shard)))
     if manifest := await read():
         async for some in paced(manifest.recovery_segments, PARALLEL):
