@@ -5,7 +5,9 @@ import pytest
 from efface.client import Client, Deferred
 from efface.outside import Fields, Purger
 from efface.outside.memory import MemoryStore
+from efface.outside.postgres import PostgresTable
 from tests.cluster.traffic import wait_for
+from tests.outside import rigs, servers
 from tests.outside.journeys import Operator
 
 
@@ -31,3 +33,36 @@ def test_a_row_of_a_held_and_an_erased_person_stays_until_the_release(cluster):
         wait_for(are_complete, "the erasures to complete")
         assert not rows
         client.retire_custodian(name)
+
+
+@pytest.mark.parametrize("keys", ["read", "unread"])
+def test_no_deletion_cascades_to_a_held_row_of_another_table(cluster, keys):
+    with servers.postgres() as server, rigs.new_database(server) as (url, db), Client(cluster.client_toml) as client:
+        db.execute("""
+            CREATE TABLE tickets (id text PRIMARY KEY, person text);
+            CREATE TABLE threads (id text PRIMARY KEY, ticket text REFERENCES tickets ON DELETE CASCADE);
+            CREATE TABLE comments (id text PRIMARY KEY, person text, thread text REFERENCES threads ON DELETE CASCADE)
+            PARTITION BY HASH (id);
+            CREATE TABLE all_comments PARTITION OF comments FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+            INSERT INTO tickets VALUES ('T-1', 'bob'), ('T-2', 'bob');
+            INSERT INTO threads VALUES ('1', 'T-1'), ('2', 'T-2');
+            INSERT INTO comments VALUES ('C-2', 'cy', '2')
+        """)
+        name, purgers = Operator(cluster, client).name, []
+        for table in "tickets", "comments":
+            (store := PostgresTable(url, table, Fields(tenant=name, record="id", subjects=("person",)))).prepare()
+            client.put_custodian(f"{name}-{table}", [name])
+            purgers.append(Purger(client, f"{name}-{table}", store))
+            purgers[-1].run_once()
+        db.execute("INSERT INTO comments VALUES ('C-1', 'ann', '1')")
+        if keys == "read":
+            purgers[1].run_once(check=True)
+        client.put_hold(name, "LIT-1", "ann")
+        [erasure] = client.erase(name, "bob").ids
+        assert "would cascade to a row that a legal hold keeps" in purgers[0].run_once(check=True).fault
+        assert db.execute("SELECT t.id, c.id FROM tickets t, comments c").fetchall() == [("T-1", "C-1")]
+        client.release_hold(name, "LIT-1")
+        wait_for(lambda: [each.run_once() for each in purgers] and client.erasure(erasure).state == "complete", "it")
+        assert not db.execute("SELECT FROM tickets, comments").rowcount
+        for table in "tickets", "comments":
+            client.retire_custodian(f"{name}-{table}")

@@ -28,8 +28,8 @@ def condemns(status: str, revision: int | None) -> bool:
 class RowKeys(Request):
     """A reader that needs only `allow` sets `with_erased` to false, which spares a question to a primary.
 
-    `with_known` also asks it for `known` and `ended`. `subjects` has a list for each key, of people whom its row names.
-    The key is then allowed only if its record has all of them, so that their erasures reach it."""
+    `with_known` also asks for `known`, `ended` and `held`. `subjects` has a list for each key, of people whom its row
+    names. The key is then allowed only if its record has all of them, so that their erasures reach it."""
 
     keys: Annotated[list[str], Meta(max_length=limits.GATE_KEYS)]
     with_erased: bool = True
@@ -48,13 +48,15 @@ class Verdicts(Reply, omit_defaults=True):
 
     `partial`: a shard did not answer, so some keys are refused, or missing from `erased`, only for now.
     `known` lists the other refused keys whose record the tenant has had, and `ended` those of them that are from
-    before a deletion, after which it was written again."""
+    before a deletion, after which it was written again. `held` lists the allowed keys that a legal hold keeps, and in a
+    tenant with a hold any text that is no key."""
 
     allow: list[bool]
     erased: list[int]
     partial: bool = False
     known: list[int] = field(default_factory=list)
     ended: list[int] = field(default_factory=list)
+    held: list[int] = field(default_factory=list)
 
 
 class Coverage(Request):

@@ -202,6 +202,7 @@ class OutsideCalls:
             verdicts.erased += [first + at for at in part.erased]
             verdicts.known += [first + at for at in part.known]
             verdicts.ended += [first + at for at in part.ended]
+            verdicts.held += [first + at for at in part.held]
             verdicts.partial |= part.partial
         return verdicts
 

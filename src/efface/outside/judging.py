@@ -202,6 +202,14 @@ class Judge:
         refused = {key for key, verdict in verdicts.items() if verdict != "allowed"}
         return [row for row in rows if not refused.isdisjoint(row.keys)]
 
+    async def held(self, keys: Iterable[str]) -> set[str]:
+        """Those that a legal hold keeps, or may keep."""
+        asked = list(dict.fromkeys(keys))
+        verdicts = await self._client.gate(self.tenant, asked, with_known=True)
+        if verdicts.partial:
+            raise Unavailable("a shard of the tenant cannot judge its keys now")
+        return {asked[at] for at in verdicts.held}
+
     async def _match_keys(
         self, sourced: list[tuple[Row, list[_Keyed]]], results: dict[_Keyed, WriteResult | str]
     ) -> None:

@@ -20,6 +20,7 @@ from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from psycopg.sql import SQL, Composable, Identifier
 
 from efface.api.outside import OtherCopy
+from efface.outside.postgres_cascades import Place, cascaded_keys, reaches_custodian
 from efface.outside.postgres_copies import Followers, lasting_copies, require_safe_set_up, unnamed_histories
 from efface.outside.postgres_files import LOOK_S, resample, rewrite
 from efface.outside.postgres_history import copiers, delete_without_copies
@@ -267,6 +268,13 @@ class PostgresTable(Store):
                     " WHEN (current_setting('efface.labelling', true) IS DISTINCT FROM 'on')"
                 )
             return len(changes)
+
+    @_in_session
+    def cascaded_keys(self, rows: Sequence[Row]) -> dict[str, list[str]]:
+        if not reaches_custodian(self._table):
+            return {}
+        query = "SELECT (given.value->0)::text, t.tableoid, t.ctid::text FROM {each}, {table} t WHERE ({primary}) = ({given})"  # noqa: E501
+        return cascaded_keys(self._table, (Place(*place) for place in self._with_each(query, rows).fetchall()))
 
     def delete(self, rows: Sequence[Row]) -> int:
         with self._changing():

@@ -12,6 +12,7 @@ from efface.api.outside import OtherCopy
 from efface.outside.rows import Fields, Row
 
 UNREAD = ""  # as a version: it is costly, so only `reread` gives it
+UNKNOWN_KEY = ""  # stands for a row of which nobody knows the records
 
 
 class StoreError(Exception):
@@ -144,6 +145,10 @@ class Store(ABC):
     def marked_page(self, cursor: str | None) -> Page:
         """Like `page`, for a store that `marks_rows`."""
         return Page([], None)
+
+    def cascaded_keys(self, rows: Sequence[Row]) -> dict[str, list[str]]:
+        """By the id of each row whose deletion would take rows of other custodians with it: their keys."""
+        return {}
 
     def overlapping(self) -> Iterable[str]:
         """The addresses under which another custodian may have some of these rows."""

@@ -17,6 +17,10 @@ from efface.outside.store import UNREAD, RowError, Store
 
 ROUNDS = 8  # for a row that keeps changing
 HALVINGS = 200  # of one page, after which the store evidently objects to most of it
+_CASCADES = (
+    "its deletion would cascade to a row that a legal hold keeps, or may keep since it has no keys or this role"
+    " cannot read it; detach that row, run its purger, grant SELECT on its table, or release the hold"
+)
 
 
 class Sweeper:
@@ -32,6 +36,7 @@ class Sweeper:
     async def sweep(self, rows: list[Row]) -> None:
         for rounds_left in reversed(range(ROUNDS)):
             judged = Judged(doomed=rows) if self._is_erased else await self._judge.judge(rows)
+            await self._spare_held(judged)
             self.faults |= judged.faults
             self.hidden |= judged.hidden
             undeleted = self._delete(judged, is_last=not rounds_left)
@@ -41,6 +46,19 @@ class Sweeper:
                 return
         self.faults |= {row.id: f"it is still there after {ROUNDS} deletions" for row in undeleted}
         self.hidden |= {row.id: f"it has no valid keys after {ROUNDS} tries" for row in unsettled}
+
+    async def _spare_held(self, judged: Judged) -> None:
+        """The rows whose deletion would cascade to one that a legal hold keeps."""
+        rows = judged.doomed + judged.withdrawn
+        if self._is_erased or not rows or not (cascaded := self._store.cascaded_keys(rows)):
+            return
+        held = await self._judge.held(key for keys in cascaded.values() for key in keys)
+        spared = {id_ for id_, keys in cascaded.items() if not held.isdisjoint(keys)}
+        judged.faults |= {row.id: _CASCADES for row in judged.doomed if row.id in spared}
+        judged.hidden |= {row.id: _CASCADES for row in judged.withdrawn if row.id in spared}
+        judged.doomed, judged.withdrawn = (
+            [row for row in some if row.id not in spared] for some in (judged.doomed, judged.withdrawn)
+        )
 
     def _delete(self, judged: Judged, is_last: bool) -> list[Row]:
         """Returns the rows that are still there, as they are now.

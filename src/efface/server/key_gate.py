@@ -11,11 +11,11 @@ from efface.api import outside as o
 from efface.base.digests import DIGEST_BYTES
 from efface.base.errors import Refused, Unavailable
 from efface.base.read_index import ReadIndex
-from efface.base.row_keys import KEY_BYTES, life_in, pack_keys
+from efface.base.row_keys import KEY_BYTES, is_key, life_in, pack_keys
 from efface.base.tasks import attempt_all_for_client, paced
 from efface.cluster.control.model import Tenant
 from efface.engine.births import ROW_KEY
-from efface.server.front import Front
+from efface.server.previewing import Previewing
 from efface.server.record_drafts import NAMES_A_STEP
 from efface.shard.key_checks import Fates, FindErased, KeyBatches
 from efface.shard.routing import across_moves, ask_primary, by_shard, owners_of
@@ -25,7 +25,7 @@ KNOWN_ERASED = 1 << 16
 
 
 class KeyGate:
-    def __init__(self, front: Front) -> None:
+    def __init__(self, front: Previewing) -> None:
         self._front, self._follower, self._state = front, front.follower, front.state
         self._batches = KeyBatches(front.readers)
         self._known_erased: set[bytes] = set()  # item keys, each after its tenant
@@ -55,7 +55,16 @@ class KeyGate:
                     if life_in(keys[place * KEY_BYTES : (place + 1) * KEY_BYTES]) < fates.lives[each]:
                         verdicts.ended.append(place)
             verdicts.partial |= is_partial
+        if request.with_known and key in self._state.holds.active:
+            verdicts.held = await self._held(key, request.keys, keys, verdicts.allow)
         return verdicts
+
+    async def _held(self, key: bytes, texts: list[str], keys: bytes, allowed: list[bool]) -> list[int]:
+        items = {at: keys[at * KEY_BYTES : at * KEY_BYTES + DIGEST_BYTES] for at, ok in enumerate(allowed) if ok}
+        redacted = self._front.tombstones.redactions.records(items.values(), self._state.position)
+        ids = {at: redacted.get(item, item) for at, item in items.items()}
+        held = await self._front.would_defer(key, list(ids.values()))
+        return [at for at, text in enumerate(texts) if (ids[at] in held if at in ids else not is_key(text))]
 
     async def _digests(self, key: bytes, subjects: list[list[str]]) -> list[bytes]:
         """For each key. They are compared with no tombstone, so a reader cannot learn from them who is erased."""
