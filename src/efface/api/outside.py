@@ -132,7 +132,8 @@ class Work(Reply):
     """`sweep` is the token of a sweep that the custodian owes. That sweep must begin after this reply.
 
     `more` says that further tasks follow. `store` and `serial` are those of the custodian's last receipts.
-    `has_unknown_peers`: a custodian of other tenants has no fingerprint."""
+    `has_unknown_peers`: a custodian of other tenants has no fingerprint.
+    `sweep_may_wait`: only privacy requests wait for the sweep, and no erasure does."""
 
     tasks: list[Task]
     sweep: str | None
@@ -140,6 +141,7 @@ class Work(Reply):
     store: str = ""
     serial: int = 0
     has_unknown_peers: bool = False
+    sweep_may_wait: bool = False
 
 
 class Attestation(Request):

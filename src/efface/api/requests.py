@@ -2,7 +2,7 @@
 
 from typing import Annotated, Literal
 
-from msgspec import Meta
+from msgspec import Meta, field
 
 from efface.api import limits
 from efface.api.schemas import (
@@ -72,11 +72,11 @@ def checked_id(request_id: str) -> str:
     return request_id.strip()
 
 
-def _check_ids(field: str, ids: list[str]) -> None:
+def _check_ids(name: str, ids: list[str]) -> None:
     for at, each in enumerate(ids):
-        check_size(f"`{field}[{at}]`", each, limits.ID_BYTES)
+        check_size(f"`{name}[{at}]`", each, limits.ID_BYTES)
         if each.isspace():
-            raise ValueError(f"`{field}[{at}]` is blank")
+            raise ValueError(f"`{name}[{at}]` is blank")
 
 
 class Matches(Reply):
@@ -102,6 +102,7 @@ class RequestStatus(Reply):
     `found` is null if nothing matched, but a loss or an outside store may hide a match. These were counted at the
     match: living `records`, the `tenants` that matched, listed `unknown_tenants` that have never held data, and `near`
     subjects, which are spelled almost alike and were left alone. `held` counts the subjects whose erasure is deferred.
+    It stays `verifying` until the purgers of the `unread_stores` have read their rows, which may add matches.
     """
 
     id: str
@@ -115,6 +116,7 @@ class RequestStatus(Reply):
     tenants: int
     unknown_tenants: int
     requested_at: Time
+    unread_stores: list[str] = field(default_factory=list)
 
 
 class Owner(Request):

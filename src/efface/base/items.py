@@ -181,6 +181,7 @@ class ArtifactDetail(Struct, array_like=True, frozen=True, gc=False, omit_defaul
     subjects: Annotated[dict[bytes, str], since(7)] = {}
     kept_keys: Annotated[bytes, since(7)] = b""  # the digests of keys that builds give back (shard/jobs/kept_meta.py)
     posted_s: Annotated[int, since(7)] = 0  # of one without a recipe: the minute of its last post, in Unix time
+    posted_at: Annotated[int, since(8)] = 0  # with `kept_keys`, where aliases are used: its post's log position
 
 
 encode_detail = msgspec.msgpack.Encoder().encode

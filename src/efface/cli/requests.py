@@ -150,6 +150,8 @@ def _report(found: r.RequestStatus, as_json: bool) -> None:
         say(f"{found.id}: {found.type}, {found.state}; it matched {matched}")
         for erasure in found.erasures:
             say(f"  erasure {erasure}")
+        for store in found.unread_stores:
+            say(f"  waits until the purger of {store} has read its rows")
     _require_match(found)
     if found.held:
         problem = (

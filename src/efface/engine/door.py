@@ -136,6 +136,18 @@ class Door:
             return erased
         return erased | self.logged.guards.deferred(tenant, people, self._state.position)
 
+    def former_owners(self, tenant: bytes, aliases: list[bytes], after: int = 0) -> list[tuple[bytes, bytes]]:
+        """Each alias with each `unmentionable` subject who had it, unless she was erased by the position `after`.
+
+        An alias bars no post, since she may return. It counts only for the artifacts that were there before.
+        """
+        if not (self._state.version >= 8 and tenant in self._state.aliased_at):
+            return []
+        pairs = self.logged.aliases.owners(aliases)
+        owners = [owner for _, owner in pairs]
+        barring = self.unmentionable(tenant, owners) - self.logged.among(owners, after) if owners else set()
+        return [(alias, owner) for alias, owner in pairs if owner in barring]
+
     def is_named(self, key: bytes) -> bool:
         """Whether a redaction has given this key to its record."""
         return bool(self.logged.redactions.named([key], self._state.position))

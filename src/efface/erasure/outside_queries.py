@@ -55,12 +55,15 @@ class OutsideQueries:
         """A sweep does not begin while a replaced cluster may still give out keys, for rows that it would then miss.
 
         Nor while a disk may yet bring back lost records, which the sweep's empty ones would outrank.
+        To a purger, a read that only requests wait for is a sweep too.
         """
         state, custodian = self._state, self._state.outside.custodians.get(name)
-        if not custodian or state.leases.holds_up(custodian.sweep_at + 1):
+        read = state.outside.reads.get(name)
+        asked_at = (custodian.sweep_at or (read.begun_for if read else 0)) if custodian else 0
+        if not asked_at or state.leases.holds_up(asked_at + 1):
             return 0
         is_merging = any(node in each.holders and state.usable(node) for each in state.shards for node in each.unmerged)
-        return 0 if is_merging and state.losses.latest_at else custodian.sweep_at
+        return 0 if is_merging and state.losses.latest_at else asked_at
 
     async def _count(self, call: CountOwed) -> dict[bytes, tuple[int, int, int]]:
         await self._follower.reach(call.position)

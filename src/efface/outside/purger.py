@@ -34,6 +34,7 @@ POLL_S = 1.0
 MARKS_S, MARKS_REST = 5.0, 100  # the least pause between looks for marked rows, and that as a multiple of the last look
 LONGEST_PAUSE_S = 30.0
 REWRITING_REST = 9  # the least pause between two rewrites of a store's files, as a multiple of the first
+READING_REST, LONGEST_REST_S = 9, 3600.0  # likewise, between two sweeps that only requests wait for
 STANDING_S = 5.0  # a long read asks so often whether the cluster has lost data
 REPLIES_A_ROUND = 50  # of tasks, which share one read
 RECEIPTS_A_CALL = 1000
@@ -68,7 +69,7 @@ class AsyncPurger:
         self.threads: Executor | None = None
         self._epoch = ""  # the store's, at the last check
         self._check_at_s, self._between_checks_s = -math.inf, CHECK_S
-        self._reconnect_at_s = self._marks_at_s = self._expunge_at_s = -math.inf
+        self._reconnect_at_s = self._marks_at_s = self._expunge_at_s = self._read_at_s = -math.inf
         self._tried: set[str | None] = set()  # the tokens of the last round
 
     async def run_once(self, *, check: bool = False, retry: bool = True, may_rest: bool = False) -> Report:
@@ -76,8 +77,11 @@ class AsyncPurger:
 
         Without `retry`, tasks that the last round could not confirm are no reason to read the store again.
         With `may_rest`, a round soon after a rewrite of the store's files deletes rows, and leaves receipts for later.
+        A sweep that may wait is then put off for a while too, or steady requests would have the store read without end.
         """
         store, work = self._store, await self._work()
+        if may_rest and work.sweep_may_wait and self._clock() < self._read_at_s:
+            work.sweep, work.sweep_may_wait = None, False
         is_resting = may_rest and self._clock() < self._expunge_at_s and bool(work.tasks or work.sweep)
         if work.store not in ("", store.fingerprint):
             raise WrongStore(
@@ -111,10 +115,13 @@ class AsyncPurger:
             )
         reading = self._reading(custodian, work, is_whole=is_due or bool(work.sweep))
         is_barred = await self._bar(work.tasks) and not store.can_be_bypassed
+        began_s = self._clock()
         await self._sweep(reading, work)
+        if work.sweep_may_wait:
+            self._read_at_s = self._clock() + min(READING_REST * (self._clock() - began_s), LONGEST_REST_S)
         serial = self._raise_serial(work, epoch, serial)
         if not is_resting:
-            self._settle(reading, work, is_awaited=bool(work.sweep and custodian.erasures))
+            self._settle(reading, work, is_awaited=bool(work.sweep and custodian.erasures and not work.sweep_may_wait))
         store.reconnect()
         self._note_unless_gone_back(epoch, serial)
         self._epoch = epoch

@@ -133,7 +133,8 @@ class Custodians(Front):
         custodian = self._custodian(name)
         unknown = (other for other in self.state.outside.custodians.values() if not other.store)
         has_unknown_peers = any(other.tenants.keys() != custodian.tenants.keys() for other in unknown)
-        return o.Work(tasks, sweep, owed.more, custodian.store, custodian.serial, has_unknown_peers)
+        may_wait = bool(sweep) and not custodian.sweep_at
+        return o.Work(tasks, sweep, owed.more, custodian.store, custodian.serial, has_unknown_peers, may_wait)
 
     def _task(self, task: Task, token: str) -> o.Task:
         outside, tenant = self.state.outside, self._name_of(task.tenant)
@@ -169,7 +170,9 @@ class Custodians(Front):
                 elif sweep_at and not receipt.remaining and not attested.sweep_at:
                     attested.sweep_at, attested.sweep_level = sweep_at, receipt.level
                     attested.unswept = list(map(self.tenant_key, receipt.unswept))
-        if attested.tasks or attested.sweep_at or attested.stuck:
+                elif (read := outside.reads.get(name)) and read.begun_for == token.task and not sweep_at:
+                    attested.read_for = 0 if receipt.remaining or receipt.unswept else token.task
+        if attested.tasks or attested.sweep_at or attested.stuck or attested.read_for:
             await self._announcer.announce(await self.follower.propose(attested))
         return o.ReceiptOutcomes(list(map(o.ReceiptOutcome, statuses)))
 

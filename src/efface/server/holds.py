@@ -10,7 +10,6 @@ from efface.api import holds as h
 from efface.api import limits
 from efface.api import schemas as s
 from efface.api.requests import checked_id
-from efface.base.aliases import alias_digest
 from efface.base.digests import united, unpack
 from efface.base.errors import Refused, Unavailable
 from efface.base.read_index import ReadIndex
@@ -20,19 +19,19 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.holds import Hold
 from efface.erasure.cursors import bad_cursor
 from efface.proof.documents import rfc3339
-from efface.server.erasing import Erasing
 from efface.server.front import not_found
+from efface.server.held_aliases import HeldAliases, Links, leading_to
 from efface.server.hold_order import HoldOrder, page_of, places_of
 from efface.server.naming import DEFAULT_MATCH
 from efface.server.previewing import TARGETS_A_STEP
-from efface.shard.guarding import FindOwners, Found, GuardRecords
+from efface.shard.guarding import Found, GuardRecords
 from efface.shard.routing import across_moves, ask_primary
 
 LOOK_S = 10.0
 TENANTS_A_STEP = 1024
 
 
-class Holds(Erasing):
+class Holds(HeldAliases):
     async def put_hold(
         self, grant: s.Grant, tenant: str, hold_id: str, request: h.NewHold, at: ReadIndex
     ) -> h.PlacedHold:
@@ -46,25 +45,32 @@ class Holds(Erasing):
             await self.follower.propose(c.PutTenant(key, self.sealer.seal_name(tenant), 0, 0, DEFAULT_MATCH))
         digests = await self._digests_of(key, asked)
         fingerprint = self.digests.of(key, "hold", b"".join(sorted(set(digests))).hex())
+        as_aliases = await self.as_aliases(key, request.targets, digests)
         if not (self.state.holds.get(key, hold) or hold in self.state.holds.released):
             await self.refuse_if_erased(grant)
             if len(self.state.holds.active.get(key, ())) >= limits.HOLDS:
                 raise Refused(413, "too_many_holds", f"this tenant has {limits.HOLDS:,} holds; release some first")
-            owners = await self._owners(at, key, hold_id, request.targets, digests)
+            owners = await self._owners(key, ReferenceText(hold_id, len(digests)), as_aliases)
             targets = b"".join(sorted({*digests} - self._erased_among(key, digests)))
+            targets += b"".join(as_aliases.values()) if self.state.version >= 8 else b""
             named = key, self.state.tenants[key].sealed_name, hold, hold_id, fingerprint
             whole = self.names.digest(key, "everything")
             last = self.names.match(key), self.state.tenants[key].erased_at
             await self.decide(c.PlaceHold(*named, targets, owners, whole, self.env.wall_ms(), grant.id, *last))
         if (await self._unreleased(key, hold)).fingerprint != fingerprint:
             raise Refused(409, "hold_differs", "a hold with this id has other targets; place another for more")
-        found = await self._bring_into_force(key, hold)
+        await self.follower.propose_each(self.more_targets(key, hold, as_aliases.values()))  # of version 7's holds
+        found, links = await self._bring_into_force(key, hold)
         shown = self._described(key, hold, await self._unreleased(key, hold), self.tombstones.guards.breached())
-        matched, owners_of = {digest for each in found for digest in each.matched}, self.tombstones.guards.owners(hold)
-        matched |= {alias for alias, its in owners_of.items() if not matched.isdisjoint(unpack(its))}
+        owners_of = self.tombstones.guards.placed(hold).owners
+        matched = leading_to({digest for each in found for digest in each.matched}, owners_of, as_aliases, links)
         if is_known := bool(self.state.tenants[key].shards):
             matched.add(self.names.digest(key, "everything"))
-        erased = self._erased_among(key, digests).union(*(each.erased for each in found)).difference(owners_of)
+        erased = (
+            self._erased_among(key, digests)
+            .union(*(each.erased for each in found))
+            .difference(owners_of, leading_to(set(links), as_aliases))
+        )
         return h.PlacedHold(
             **asdict(shown),
             already_erased=[n for n, digest in enumerate(digests) if digest in erased],
@@ -75,20 +81,14 @@ class Holds(Erasing):
     def _erased_among(self, key: bytes, digests: list[bytes]) -> set[bytes]:
         return set(digests) if self.state.tenants[key].gone else self.tombstones.among(digests, self.state.position)
 
-    async def _owners(
-        self, at: ReadIndex, key: bytes, hold_id: str, targets: list[s.Target], digests: list[bytes]
-    ) -> dict[bytes, bytes]:
-        aliases, found = list[tuple[bytes, bytes]](), dict[bytes, bytes]()
-        async for some in paced(zip(targets, digests, strict=True), TARGETS_A_STEP):
-            aliases += ((digest, alias_digest(self.digests, key, each.name)) for each, digest in some if each.subject)
-        if aliases and (known := self.living(key)):
-            names = set[str]()
-            for answer in await self._ask_all(at, known, FindOwners, key, [alias for _, alias in aliases]):
-                for (digest, _), owners in zip(aliases, answer, strict=True):
-                    if owners:
-                        found[digest] = united(found.get(digest, b""), b"".join(owners))
-                        names.update(owners.values())
-            await _check_owners(ReferenceText(hold_id, len(targets)), names)
+    async def _owners(self, key: bytes, hold_id: ReferenceText, as_aliases: Links) -> Links:
+        owners = await self.owners_of(key, sorted(set(unpack(b"".join(as_aliases.values())))))
+        await _check_owners(hold_id, {name for its in owners.values() for name in its.values()})
+        found = Links()
+        async for some in paced(as_aliases.items() if owners else (), TARGETS_A_STEP):
+            for target, aliases in some:
+                if its := {owner for alias in unpack(aliases) for owner in owners.get(alias, ())}:
+                    found[target] = b"".join(sorted(its))
         return found
 
     async def _unreleased(self, key: bytes, hold: bytes) -> Hold:
@@ -97,13 +97,29 @@ class Holds(Erasing):
         await self.follower.bundled(self.state.position)
         raise Refused(409, "hold_released", "the hold with this id has been released; give another id")
 
-    async def _bring_into_force(self, key: bytes, hold: bytes) -> list[Found]:
+    async def _bring_into_force(self, key: bytes, hold: bytes) -> tuple[list[Found], Links]:
+        while True:
+            found, links = await self._guard(key, hold), await self.links_of(key, hold)
+            if not (more := self.more_targets(key, hold, links.values())):
+                await self.decide(c.HoldInForce(key, hold))
+                return found, links
+            await self.follower.propose_each(more)
+
+    async def guard_with_aliases(self, key: bytes, subject: bytes, as_subjects: bytes) -> None:
+        """Once her aliases have made her a target, or have become targets themselves."""
+        await self.follower.propose()
+        holds = self.tombstones.guards.of([subject], self.state.position, only_targets=True).get(subject, [])
+        for hold in (hold for hold in holds if self.state.holds.get(key, hold)):
+            await self._guard(key, hold, united(subject, as_subjects))
+        await self.acknowledge_deferrals()
+
+    async def _guard(self, key: bytes, hold: bytes, only: bytes = b"") -> list[Found]:
         known = self.state.tenants[key]
 
         async def ask() -> list[Found]:
             shards = () if known.gone else known.shards
             answers = await attempt_all_for_client(
-                ask_primary(self.follower, n, GuardRecords, key, hold) for n in shards
+                ask_primary(self.follower, n, GuardRecords, key, hold, only) for n in shards
             )
             if silent := [str(shard) for shard, answer in zip(shards, answers, strict=True) if answer is None]:
                 problem = f"shard {', '.join(silent)} has yet to guard its records"
@@ -115,9 +131,7 @@ class Holds(Erasing):
             await self.follower.reach(max((each.position for each in found), default=0))
             return found
 
-        found = await across_moves(self.follower, known, ask)
-        await self.decide(c.HoldInForce(key, hold))
-        return found
+        return await across_moves(self.follower, known, ask)
 
     def _described(self, key: bytes, hold: bytes, known: Hold, breached: set[bytes]) -> h.Hold:
         deferred = self.tombstones.guards.count_deferred(key, hold, known.has_everything)

@@ -160,9 +160,9 @@ class Previewing(Front):
             results,
             total,
             unknown_tenant=not (tenant and tenant.shards),
-            shared_records=_listed((name for part in by_shard for name in part.shared), lists),
-            lost_artifacts=_listed((name for part in by_shard for name in part.lost), lists),
-            lost_shared_artifacts=_listed((name for part in by_shard for name in part.lost_shared), lists),
+            shared_records=listed_ids((name for part in by_shard for name in part.shared), lists),
+            lost_artifacts=listed_ids((name for part in by_shard for name in part.lost), lists),
+            lost_shared_artifacts=listed_ids((name for part in by_shard for name in part.lost_shared), lists),
             unread_stores=sorted(self.state.outside.of(key)),  # even a running purger reads new rows only daily
         )
 
@@ -235,9 +235,11 @@ class Previewing(Front):
         after = _key_in(request.cursor, target)
         if (known := self.living(key)) is None:
             return s.Lineage([], [], 0, s.LineageTotals(0, 0, 0, 0), None)
-        ask = partial(calls.ListReached, tenant=key, target=target, after=after, limit=request.limit + 1)
+        await self._add_aliases(at, key, questions := [calls.Question(target)])
+        page = partial(calls.ListReached, tenant=key, target=target, after=after, limit=request.limit + 1)
+        ask = partial(page, as_subjects=questions[0].as_subjects)
         surveyed, pages = await asyncio.gather(
-            self.survey(at, key, [calls.Question(target)], lists=False),
+            self.survey(at, key, questions, lists=False),
             self._ask_homes_first(at, known, lambda _: ask),
         )
         [reach], rows = surveyed.results, sorted({row.key: row for page in pages for row in page}.values())
@@ -287,7 +289,7 @@ class Previewing(Front):
             raise Unavailable("a shard of this tenant cannot answer now, and a preview is never partial") from None
 
 
-def _listed(ids: Iterable[str], lists: bool) -> list[str] | None:
+def listed_ids(ids: Iterable[str], lists: bool) -> list[str] | None:
     return sorted(ids)[:LEFT_LISTED] if lists else None
 
 
@@ -303,11 +305,11 @@ def _sum(parts: Sequence[calls.Reached], other_subjects: int, erased: bool, list
         lost_artifacts=sum(part.lost for part in parts),
         lost_shared_artifacts=sum(part.lost_shared for part in parts),
         erased=erased,
-        near=_listed(near, lists),
+        near=listed_ids(near, lists),
         near_count=len(near),
-        mentions=_listed((name for part in parts for name in part.mentions), lists),
+        mentions=listed_ids((name for part in parts for name in part.mentions), lists),
         mentions_count=sum(part.mentions_count for part in parts),
-        named_artifacts=_listed((name for part in parts for name in part.named), lists),
+        named_artifacts=listed_ids((name for part in parts for name in part.named), lists),
         named_artifacts_count=sum(part.named_count for part in parts),
     )
 

@@ -27,11 +27,12 @@ from efface.cluster.control.requests import TAKEN, Logged
 from efface.erasure.calls import FindUnfinished, GetStates
 from efface.proof.documents import rfc3339
 from efface.server.deferring import Asked
-from efface.server.erasing import Erasing
 from efface.server.front import not_found
+from efface.server.holds import Holds
 from efface.server.naming import several_people
 from efface.server.noting import WRITE_WAIT_S
 from efface.server.previewing import TARGETS_A_STEP
+from efface.server.unread_rows import UnreadRows
 from efface.shard.calls import ListNear, Question
 from efface.shard.matching import CountRecordsOf, Found, MatchSubjects, only_tenant
 from efface.shard.routing import MOVED_S, ask_primary
@@ -83,14 +84,15 @@ class _Matched:
         return sum(map(len, self.subjects.values()))
 
 
-class Requests(Erasing):
+class Requests(UnreadRows, Holds):
     async def put_aliases(self, grant: s.Grant, tenant: str, request: r.Aliases) -> r.AliasesResult:
         _check_single(["`subject`"], [request.subject])
         _check_single((f"`aliases[{at}]`" for at in range(len(request.aliases))), request.aliases)
         self.names.spelling(key := self.tenant_key(tenant), request.subject)  # it may refuse
         known = await self.ensure_tenant(key, self.sealer.seal_name(tenant), 0)
         subject, name = self.names.digest(key, "subject", request.subject), self.names.spelling(key, request.subject)
-        aliases = AliasDigests.of(self.digests, key, self.names.match(key), request.aliases).encode()
+        digests = AliasDigests.of(self.digests, key, self.names.match(key), request.aliases)
+        aliases = digests.encode()
         if aliases and not known.gone:
             if key not in self.state.aliased_at:
                 await self.follower.propose(c.UsesAliases(key))
@@ -102,6 +104,11 @@ class Requests(Erasing):
                 status = await ask_primary(self.follower, shard, SetAliases, *fields)
                 if status == "erased":
                     break
+                if status == "held":
+                    await self.guard_with_aliases(key, subject, digests.as_subjects)
+                    status = "stored"
+                if status == "stored":
+                    await self._log_if_deferred(key, subject, digests)
                 if status != "moving":
                     return r.AliasesResult(status)
             if now_s() > deadline_s:
@@ -112,6 +119,13 @@ class Requests(Erasing):
         if note := self.note_call(grant, "put_aliases", tenant, 1):  # it tells who is erased
             await attempt(self.until_noted(note, WRITE_WAIT_S))
         return r.AliasesResult("erased")
+
+    async def _log_if_deferred(self, key: bytes, subject: bytes, aliases: AliasDigests) -> None:
+        """Her deferral has logged only the aliases that she had then."""
+        if self.state.version >= 8 and key in self.state.holds.deferred_at:
+            is_deferred = self.tombstones.guards.deferred(key, [subject], self.state.position)
+            if is_deferred and (commands := await self.aliases_to_log({subject: aliases})):
+                await self.decide(*commands)
 
     @cached_property
     def _request_lines(self) -> dict[Limit, Admission]:
@@ -168,8 +182,19 @@ class Requests(Erasing):
         opened = opening(matches, *counts, self._may_have_missed(keys))
         if opened.kind == "erasure" and matches:
             opened.awaits = self._awaited_tenants(keys)
+            opened.unread = self.unread_for(request.subjects, await self._all_keys_of(listed))
         erasures = await self._erasures(opened, matched, request.subjects) if opened.kind == "erasure" else []
-        await self.log_erasures(erasures, opened)
+        aliases = await self._all_aliases(matched, request.subjects) if erasures and self.state.version >= 8 else {}
+        await self.log_erasures(erasures, opened, *await self.aliases_to_log(aliases))
+
+    async def _all_aliases(self, matched: _Matched, asked: list[str]) -> dict[bytes, AliasDigests]:
+        """With the ids that she was matched by, whose digests as subjects release 0.4.0 did not store."""
+        found = dict(matched.aliases)
+        async for some in paced(matched.owners.items(), NAMES_A_STEP):
+            for (key, place), owners in some:
+                given = AliasDigests.of(self.digests, key, self.names.match(key), [asked[place]])
+                found |= {owner: given.union(found.get(owner, AliasDigests())) for owner in owners}
+        return found
 
     async def _add_unfinished_erasures(self, matched: _Matched) -> None:
         """A request is not complete before those are. Alone they are no match, since it would block nobody."""
@@ -201,6 +226,12 @@ class Requests(Erasing):
         async for names in paced(listed or (), TARGETS_A_STEP):
             keys += (key for key in map(self.tenant_key, names) if (its := self.state.tenants.get(key)) and its.shards)
         return (None, 0) if listed is None else (keys, len(listed) - len(keys))
+
+    async def _all_keys_of(self, listed: list[str] | None) -> list[bytes] | None:
+        """An outside store may have rows of a tenant that the cluster has never heard of."""
+        if listed is None or not self.state.outside.custodians:
+            return None
+        return [self.tenant_key(name) async for names in paced(listed, TARGETS_A_STEP) for name in names]
 
     def _may_have_missed(self, keys: list[bytes] | None) -> bool:
         outside = self.state.outside
@@ -242,13 +273,18 @@ class Requests(Erasing):
         return matched
 
     async def _look_around(self, at: ReadIndex, key: bytes, matched: _Matched) -> _Matched:
-        """Adds as near whoever is spelled almost like a match, is filed under one of her aliases, or shares one."""
+        """Adds as near whoever is spelled almost like a match, is filed under one of her aliases, or shares one.
+
+        Sharing does not count for a match by id, since that is how an officer rules out an alias' other owners.
+        """
+        owners = set[bytes]().union(*(matched.owners.get((key, place), ()) for place in range(limits.REQUEST_SUBJECTS)))
         matched.aliases |= await self.aliases_of(at, key, list(matched.subjects[key]))
         questions = list[Question]()
         async for some in paced(matched.subjects[key].items(), NAMES_A_STEP):
             for digest, name in some:
                 hers, forms = matched.aliases.get(digest, AliasDigests()), sorted(sought_forms(name)) if name else []
-                questions.append(Question(digest, forms, alias=hers.exact, as_subjects=hers.as_subjects))
+                shared = hers.exact if digest in owners else b""
+                questions.append(Question(digest, forms, alias=shared, as_subjects=hers.as_subjects))
         known = self.living(key)
         for answer in await self._ask_all(at, known, ListNear, key, questions) if known else ():
             async for names in paced(chain.from_iterable(answer), TARGETS_A_STEP):
@@ -315,6 +351,7 @@ class Requests(Erasing):
 
     async def _status(self, logged: Logged) -> r.RequestStatus:
         """It acknowledges the request, whose first sender may have had no reply."""
+        unread = await self.unread_stores(logged)  # before any pause, since a late match precedes its store's receipt
         request, position = logged.request, logged.position
         await self._announcer.announce(position)
         await self.follower.bundled(position)
@@ -332,8 +369,10 @@ class Requests(Erasing):
                 raise Unavailable("the request's erasures are being taken over from a fork of the control log")
             await self._outlast_predecessor(position)
             states = await self.ask_coordinator(GetStates(self.state.position, None, erasures))
-            state = min((each for each, _ in states), key=get_args(s.State).index)
-            if state == "complete" and await self._awaits_erasures(logged):
+            first, by_erasure = set(unpack(b"".join(logged.first.matches.values()))), zip(erasures, states, strict=True)
+            shown = (each if one in first or each == "complete" else "verifying" for one, (each, _) in by_erasure)
+            state = min(shown, key=get_args(s.State).index)  # which a later match must not set back
+            if state == "complete" and (unread or await self._awaits_erasures(logged)):
                 state = "verifying"
         return r.RequestStatus(
             id=request.id,
@@ -347,6 +386,7 @@ class Requests(Erasing):
             tenants=len(request.matches),
             unknown_tenants=request.unknown_tenants,
             requested_at=rfc3339(logged.at_ms),
+            unread_stores=unread,
         )
 
 

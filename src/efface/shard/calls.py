@@ -389,6 +389,7 @@ class ListReached(ReadRanges[list[ReachedItem]]):
     target: bytes
     after: bytes
     limit: int
+    as_subjects: Annotated[bytes, since(8)] = b""  # as in `Question`
 
 
 REMOVED = ("records", "chunks", "suggest_phrases", "jobs", "summaries_removed", "summaries_rebuilt", "snapshot_items")

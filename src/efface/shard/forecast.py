@@ -1,12 +1,13 @@
 """Which artifacts an erasure would take for good. The certificate's rule decides, on the slice as it would be."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from itertools import filterfalse
 from typing import NamedTuple
 
 import numpy as np
 
+from efface.base import digests
 from efface.base.items import Body, Head
 from efface.base.tasks import paced, paced_by
 from efface.cluster.control.redactions import Redaction
@@ -45,10 +46,14 @@ class _DeadAfterwards(DeadNumbers):
         return super().others(numbers[self._taken.take(self._taken.searchsorted(numbers), mode="clip") != numbers])
 
 
+Owners = dict[bytes, list[bytes]]  # the targets who have each alias
+
+
 class _Afterwards:
     """The door's `Surroundings` once the targets are erased."""
 
-    def __init__(self, view: View, targets: set[bytes], taken: Numbers) -> None:
+    def __init__(self, view: View, targets: set[bytes], taken: Numbers, owners: Owners) -> None:
+        self._owners = owners
         self.tenant, self.shard, self._view, self._targets = view.tenant, view.shard, view, targets
         self.namesakes = Namesakes(view.catalog, Traces(view.context.env.digests, view.tenant))
         self.dead_numbers = _DeadAfterwards(view.catalog, taken) if len(taken) else view.catalog.dead_numbers
@@ -69,17 +74,24 @@ class _Afterwards:
         return {n: found[n] for n, head in heads.items() if not (head and self.dead_numbers.issuperset([head.number]))}
 
     def names_erased_person(self, head: Head, body: Body) -> bool:
-        return self.namesakes.include_any(head, body, self._erased_among)
+        return self.namesakes.include_any(head, body, self._erased_among, self._former_owners)
+
+    def _former_owners(self, aliases: list[bytes]) -> list[tuple[bytes, bytes]]:
+        coming = [(alias, owner) for alias in aliases for owner in self._owners.get(alias, ())]
+        return coming + self._view.context.door.former_owners(self.tenant, aliases)
 
     def _erased_among(self, people: list[bytes]) -> set[bytes]:
         return self._targets.intersection(people) | self._view.context.door.unmentionable(self.tenant, people)
 
 
-async def lost_with(view: View, targets: set[bytes], find_undeleted: FindUndeleted) -> Lost:
-    """If all the targets are erased together."""
-    catalog, lost = view.catalog, set[bytes]()
+async def lost_with(view: View, targets: Mapping[bytes, bytes], find_undeleted: FindUndeleted) -> Lost:
+    """If all the targets are erased together. Each comes with its aliases, as subjects."""
+    catalog, lost, owners = view.catalog, set[bytes](), Owners()
     taken, reached = [_NO_NUMBERS], set[bytes]()
     async for some in paced(targets if catalog.artifact_keys else (), TARGETS_A_STEP):
+        for target in some:
+            for alias in digests.unpack(targets[target]):
+                owners.setdefault(alias, []).append(target)
         reached.update(view.named_after(b"".join(some)))
         async for keys in paced(catalog.heads.covered(b"".join(some), False), KEYS_A_STEP):
             numbers = catalog.living(keys)[1]
@@ -88,7 +100,8 @@ async def lost_with(view: View, targets: set[bytes], find_undeleted: FindUndelet
     if not reached:
         return Lost(set(), set())
     reached |= _awaiting_rebuilds_below(catalog, reached)
-    now, afterwards = _Afterwards(view, set(), _NO_NUMBERS), _Afterwards(view, targets, np.concatenate(taken))
+    now = _Afterwards(view, set(), _NO_NUMBERS, {})
+    afterwards = _Afterwards(view, set(targets), np.concatenate(taken), owners)
     survivors = Survivors(catalog, afterwards, find_undeleted)
     in_order = filter(catalog.artifact_keys.__contains__, await _parents_first(catalog, reached))
     async for keys in paced_by(in_order, STEP_BYTES, lambda key: STEP_BYTES // STEP_ITEMS + view.stored_bytes(key)):

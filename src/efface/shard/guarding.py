@@ -6,12 +6,13 @@ when its term begins, and before it stores such a record.
 
 from collections.abc import AsyncIterator
 from itertools import chain
-from typing import ClassVar
+from typing import Annotated, ClassVar
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from efface.base import versions
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.errors import Unavailable
 from efface.base.hidden_records import is_hidden
@@ -48,6 +49,7 @@ class GuardRecords(calls.ToPrimary[Found]):
 
     since: ClassVar[int] = 7
     hold: bytes
+    only: Annotated[bytes, versions.since(8)] = b""  # targets that an alias has added. `Found` then lists none
 
 
 class FindOwners(calls.ReadRanges[list[dict[bytes, str]]]):
@@ -100,10 +102,10 @@ async def records_of(slice_: Slice, targets: list[bytes]) -> AsyncIterator[list[
         yield heads
 
 
-async def _targets(slice_: Slice, hold: bytes) -> AsyncIterator[tuple[list[bytes], list[bytes]]]:
+async def _targets(slice_: Slice, hold: bytes, only: bytes = b"") -> AsyncIterator[tuple[list[bytes], list[bytes]]]:
     """In steps: some of its targets, and their item keys."""
     door = slice_.context.door
-    async for targets in paced(door.logged.guards.targets(hold), DIGESTS_A_STEP):
+    async for targets in paced(unpack(only) if only else door.logged.guards.targets(hold), DIGESTS_A_STEP):
         slice_.require_open()
         yield targets, door.current_keys(slice_.tenant, targets)
 
@@ -130,7 +132,7 @@ async def find_targets(primary: Primary, tenant: bytes, hold: bytes) -> Found:
     return found
 
 
-async def guard_records(primary: Primary, tenant: bytes, hold: bytes) -> None:
+async def guard_records(primary: Primary, tenant: bytes, hold: bytes, only: bytes = b"") -> None:
     """Of the records that are here now. A write guards its own."""
     if not (slice_ := _held_slice(primary, tenant, hold)) or primary.state.holds.active[tenant][hold].has_everything:
         return
@@ -145,7 +147,7 @@ async def guard_records(primary: Primary, tenant: bytes, hold: bytes) -> None:
             due.clear()
         slice_.require_open()
 
-    async for _, keys in _targets(slice_, hold):
+    async for _, keys in _targets(slice_, hold, only):
         async for heads in records_of(slice_, keys):
             if not primary.state.holds.get(tenant, hold):
                 return

@@ -53,7 +53,7 @@ def _is_shared(record: Head, targets: set[bytes]) -> bool:
 async def list_reached(view: View, call: calls.ListReached) -> list[calls.ReachedItem]:
     [target] = view.current_keys([call.target])
     keys, rows, last, targets = list[bytes](), list[calls.ReachedItem](), call.after, {target}
-    lost, shared = await lost_with(view, targets, OtherShards(view.context, view.tenant).undeleted)
+    lost, shared = await lost_with(view, {target: call.as_subjects}, OtherShards(view.context, view.tenant).undeleted)
     async for records, artifacts in _reach(view, target, lost):
         shared.update(head.key for head in records if _is_shared(head, targets))
         for key in filter(call.after.__lt__, [head.key for head in records if not head.deleted] + artifacts):
@@ -104,7 +104,8 @@ async def _preview(view: View, call: calls.Preview) -> tuple[calls.Previewed, se
     current = view.current_keys([question.target for question in call.questions])
     call = replace(call, questions=[replace(one, target=key) for one, key in zip(call.questions, current, strict=True)])
     answer, targets = nothing_previewed(call), {question.target for question in call.questions}
-    lost = await lost_with(view, targets, OtherShards(view.context, view.tenant).undeleted)
+    aliases = {question.target: question.as_subjects for question in call.questions}
+    lost = await lost_with(view, aliases, OtherShards(view.context, view.tenant).undeleted)
     tally = _Tally(targets, lost, set(unpack(call.counted)))
     async for some in paced(list(zip(call.questions, answer.each, strict=True)), TARGETS_A_STEP):
         for question, reached in some:

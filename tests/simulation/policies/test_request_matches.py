@@ -154,6 +154,6 @@ async def test_whoever_is_filed_under_her_other_alias_or_shares_it_is_near_and_s
     filed = ["(020) 7946 0958", "crm-7", "old@example.org"]
     await shop.store(*(record(who, "text", who=who) for who in (ada, "stranger", "sister", *filed)))
     assert await near_of(shop, ada) == filed  # a plain erasure may take these too, so her sister is not among them
-    assert (await dry_run(shop, ada, tenants=[shop.name])).near == 4
+    assert (await dry_run(shop, ada, tenants=[shop.name])).near == 3
     assert (await shop.ask("create_request", erasure())).near == 4
     assert await shop.found("text") == sorted([*filed, "sister", "stranger"])

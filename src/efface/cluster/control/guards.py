@@ -7,7 +7,7 @@ From version 8 the guards of a deferred target are *in doubt* until the primarie
 them (server/backing.py). Meanwhile they stop erasures as before, and a write that needs one *renews* it.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import apsw
@@ -124,6 +124,8 @@ class GuardIndex:
         match command:
             case c.PlaceHold():
                 self._place(command, position)
+            case c.Guard(are_targets=True):
+                self._guard(command, command.digests, position, are_targets=True)
             case c.Guard():
                 added = self._guard(command, command.digests, position, are_targets=False)
                 if entry.format >= DOUBTS_SINCE:
@@ -249,8 +251,8 @@ class Guards:
         query = "SELECT digest FROM guards INDEXED BY hold_targets WHERE hold = ? AND is_target"
         return [digest for (digest,) in self._db.execute(query, (hold,))]
 
-    def owners(self, hold: bytes) -> Mapping[bytes, bytes]:
-        return _decode(self._db.execute(_PLACED, (hold,)).get).owners
+    def placed(self, hold: bytes) -> c.PlaceHold:
+        return _decode(self._db.execute(_PLACED, (hold,)).get)
 
     def breached(self) -> set[bytes]:
         """Of the holds that are not released. `Hold.is_breached` has the rest."""

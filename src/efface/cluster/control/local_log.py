@@ -14,8 +14,8 @@ import numpy as np
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.environment import Environment
 from efface.base.packed_rows import PackedRows
+from efface.cluster.control import aliases, guards, redactions, requests
 from efface.cluster.control import commands as c
-from efface.cluster.control import guards, redactions, requests
 from efface.cluster.control.shared import tombstone_filter_of
 from efface.cluster.control.state import ClusterState
 from efface.cluster.control.store import Tip
@@ -73,7 +73,7 @@ class LocalLog:
         self._db, self._tombstone_filter = db, tombstone_filter
         db.pragma("wal_autocheckpoint", WRITE_AHEAD_PAGES)
         db.pragma("journal_size_limit", WRITE_AHEAD_KEPT_BYTES)
-        db.execute(_SCHEMA + redactions.SCHEMA + requests.SCHEMA + guards.SCHEMA)
+        db.execute(_SCHEMA + redactions.SCHEMA + requests.SCHEMA + guards.SCHEMA + aliases.SCHEMA)
         self.requests, self.guards, self._guard_index = requests.Requests(db), guards.Guards(db), guards.GuardIndex(db)
         self._entries = entries_in(db)
         self._entries.create_blocks()
@@ -106,6 +106,8 @@ class LocalLog:
                                 self._guard_index.note_erasure(command, erased[-1][0], entry)
                         case c.OpenRequest():
                             requests.index(self._db, command, entry)
+                        case c.LogAliases():
+                            aliases.index(self._db, command)
                         case c.LogLowered():
                             self._db.execute(
                                 _ADD_LOWERED, (entry.position, apsw.carray(tuple(unpack(command.digests))))
@@ -210,7 +212,7 @@ class Tombstones:
     def __init__(self, db: apsw.Connection, tombstone_filter: TombstoneFilter = _NO_TOMBSTONE_FILTER) -> None:
         self._db, self._tombstone_filter, self.may_have = db, tombstone_filter, tombstone_filter.may_have
         self.redactions, self.requests = redactions.Redactions(db), requests.Requests(db)
-        self.guards = guards.Guards(db)
+        self.guards, self.aliases = guards.Guards(db), aliases.LoggedAliases(db)
 
     @classmethod
     def of(cls, env: Environment) -> "Tombstones":

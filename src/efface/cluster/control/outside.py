@@ -1,7 +1,10 @@
 """What the cluster state knows of the custodians of stores outside the cluster (models/outside_keys.py)."""
 
+from typing import Annotated
+
 from msgspec import Struct
 
+from efface.base.versions import since
 from efface.cluster.control import commands as c
 
 ALL_TENANTS = b""
@@ -17,6 +20,14 @@ class OutsideCustodian(Struct):
 
     def covers(self, tenant: bytes) -> bool:
         return tenant in self.tenants or ALL_TENANTS in self.tenants
+
+
+class Read(Struct):
+    """A read of a whole store, which the requests between two positions wait for. No erasure does."""
+
+    after: int
+    last: int
+    begun_for: int  # the last of them when the purger was first asked, so that later ones void no read
 
 
 class Abandoned(Struct):
@@ -37,6 +48,8 @@ class Outside(Struct):
     losses: list[int] = []  # the positions after which an id may be written anew while a store has its old key
     by_stems: dict[bytes, None] = {}  # the tenants that have had a custodian with a fingerprint, or too many lives
     listed: dict[bytes, tuple[int, int]] = {}  # of other tenants: the highest life, and the position that logged it
+    reads: Annotated[dict[str, Read], since(8)] = {}  # by custodian
+    read_at: Annotated[int, since(8)] = 0  # the position of the last receipt for one
 
     def of(self, tenant: bytes) -> list[str]:
         """The names of the tenant's custodians."""
@@ -107,13 +120,26 @@ class Outside(Struct):
             self.first_covered_at = dict.fromkeys(command.tenants, position) | self.first_covered_at
         else:
             self.custodians.pop(name, None)
+            self.reads.pop(name, None)
 
-    def attest(self, command: c.Attested) -> None:
+    def owe_reads(self, stores: tuple[str, ...], position: int) -> None:
+        for name in filter(self.custodians.__contains__, stores):
+            self.reads.setdefault(name, Read(position - 1, position, position)).last = position
+
+    def owes_read(self, name: str, position: int) -> bool:
+        """For the request at this position."""
+        return name in self.custodians and name in self.reads and self.reads[name].after < position
+
+    def attest(self, command: c.Attested, position: int) -> None:
         if (custodian := self.custodians.get(command.custodian)) and self.accepts(custodian, command):
             self.by_stems |= dict.fromkeys(custodian.tenants if command.store != custodian.store else ())
             custodian.store, custodian.serial = command.store, command.serial
             if custodian.sweep_at == command.sweep_at:
                 custodian.sweep_at = 0
+            if (read := self.reads.get(command.custodian)) and read.begun_for == command.read_for:
+                read.after, read.begun_for, self.read_at = read.begun_for, read.last, position
+                if read.after == read.last:
+                    del self.reads[command.custodian]
 
     def list_lives(self, command: c.ListLives, position: int) -> None:
         if command.highest not in self.lives(command.tenant):

@@ -11,7 +11,7 @@ import apsw
 import msgspec
 from msgspec.structs import replace
 
-from efface.base.digests import united
+from efface.base.digests import united, unpack
 from efface.base.errors import Refused
 from efface.cluster.control import commands as c
 
@@ -20,6 +20,9 @@ CREATE TABLE IF NOT EXISTS requests (
     id TEXT NOT NULL, sealed_tenant BLOB NOT NULL, position INTEGER NOT NULL, at_ms INTEGER NOT NULL, command BLOB NOT NULL
 );
 CREATE INDEX IF NOT EXISTS requests_by_id ON requests (id, sealed_tenant, position);
+CREATE TABLE IF NOT EXISTS unread_ids (
+    digest BLOB, position INTEGER, id TEXT NOT NULL, sealed_tenant BLOB NOT NULL, UNIQUE (digest, position, id, sealed_tenant)
+);
 """  # noqa: E501
 TAKEN = "request_taken"
 
@@ -30,11 +33,16 @@ class Logged(NamedTuple):
     request: c.OpenRequest
     at_ms: int
     position: int
+    first: c.OpenRequest  # without the matches that a fork or a purger has added
+    unread_at: int  # the position from which it waits for outside stores
 
 
 def index(db: apsw.Connection, command: c.OpenRequest, entry: c.Entry) -> None:
     row = command.id, command.sealed_tenant or b"", entry.position, entry.at_ms, c.encode(command)
     db.execute("INSERT INTO requests VALUES (?, ?, ?, ?, ?)", row)
+    if command.unread:
+        rows = [(digest, entry.position, *row[:2]) for digest in unpack(command.unread.ids)]
+        db.executemany("INSERT OR IGNORE INTO unread_ids VALUES (?, ?, ?, ?)", rows)
 
 
 class Requests:
@@ -50,15 +58,31 @@ class Requests:
         ).fetchall()
         if not rows:
             return None
-        request, *rescued = (_decode(raw) for raw, _, _ in rows)
-        for other in (other for other in rescued if other.fingerprint == request.fingerprint):
+        request = first = _decode(rows[0][0])
+        unread_at = rows[0][2]
+        for raw, _, position in rows[1:]:
+            if (other := _decode(raw)).fingerprint != first.fingerprint:
+                continue
+            if other.unread:
+                request, unread_at = replace(request, unread=other.unread), position
             both = {tenant: united(request.matches.get(tenant, b""), its) for tenant, its in other.matches.items()}
             request = replace(request, matches=request.matches | both, records=max(request.records, other.records))
-        return Logged(request, rows[0][1], rows[-1][2])
+        return Logged(request, rows[0][1], rows[-1][2], first, unread_at)
+
+    def awaiting(self, ids: Sequence[bytes], after: int, through: int) -> list[tuple[bytes, Logged]]:
+        """Each of these digests with each request between the positions that has it among its `unread` ids."""
+        rows: list[Any] = self._db.execute(
+            "SELECT DISTINCT digest, id, sealed_tenant FROM carray(?) CROSS JOIN unread_ids ON digest = value"
+            " WHERE position > ? AND position <= ?",
+            (apsw.carray(tuple(ids)), after, through),
+        ).fetchall()
+        return [(digest, logged) for digest, *named in rows if (logged := self.find(named[0], named[1], through))]
 
     def objection(self, commands: Sequence[c.Command], tip: int) -> Refused | None:
         """No other try shares its entry (proposals.py), so the log through its tip has all that precede it."""
         first = commands[0] if commands else None
-        if type(first) is c.OpenRequest and not first.is_rescued and self.find(first.id, first.sealed_tenant, tip):
+        if type(first) is not c.OpenRequest or first.is_rescued or first.is_late:
+            return None
+        if self.find(first.id, first.sealed_tenant, tip):
             return Refused(409, TAKEN, "a request with this id has been logged meanwhile")
         return None

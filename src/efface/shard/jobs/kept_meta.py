@@ -61,12 +61,13 @@ async def from_parents(primary: Primary, tenant: bytes, draft: calls.ArtifactDra
 
 def with_values(slice_: Slice, built: Item, values: Values) -> Item:
     """But for those that name an erased person, as the others' records may, and those for which there is no room."""
-    meta = _decode(artifact_detail(body_of(built).detail).meta or b"{}")
+    detail = artifact_detail(body_of(built).detail)
+    meta = _decode(detail.meta or b"{}")
     for key, value in sorted(values.items()):
         more = msgspec.json.encode({key: msgspec.Raw(value)})
-        if len(msgspec.json.encode(meta)) + len(more) > ARTIFACT_META_BYTES or slice_.holds_erased_address("", more):
-            continue
-        meta[key] = msgspec.Raw(value)
+        has_room = len(msgspec.json.encode(meta)) + len(more) <= ARTIFACT_META_BYTES
+        if has_room and not slice_.holds_erased_address(more, detail.posted_at):
+            meta[key] = msgspec.Raw(value)
     return with_detail(built, meta=msgspec.json.encode(meta, order="sorted")) if meta else built
 
 

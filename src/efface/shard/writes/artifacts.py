@@ -312,7 +312,12 @@ def _repeats(old: Item, new: Item) -> bool:
         declared_records(new),
         after.label,
         replace(
-            now, records=None, namesakes=was.namesakes, superseded_at=was.superseded_at, posted_over=was.posted_over
+            now,
+            records=None,
+            posted_at=was.posted_at,
+            namesakes=was.namesakes,
+            superseded_at=was.superseded_at,
+            posted_over=was.posted_over,
         ),
     ):
         return False
@@ -374,6 +379,7 @@ def derive(
         posted_over=posted_versions.packed(draft.records, read) if is_replaceable else b"",
         subjects=draft.subjects,
         kept_keys=draft.kept_keys,
+        posted_at=_posted_at(primary, slice_, old if as_read else None) if draft.kept_keys else 0,
     )
     version = heads[draft.key].version if draft.key in heads else 0
     chunks: list[Chunk] = [draft.content] if draft.content else []
@@ -390,6 +396,13 @@ def derive(
         job="" if chunks else draft.recipe,
     )
     return Item(head, slice_.namesakes.noted(head, Body(draft.id, draft.label, chunks, encode_detail(detail))))
+
+
+def _posted_at(primary: Primary, slice_: Slice, built_over: Item | None) -> int:
+    """A build keeps it. With 0, it counts as posted before every erasure that has taken an alias."""
+    if built_over:
+        return artifact_detail(built_over.body.detail).posted_at if built_over.body else 0
+    return primary.state.position if primary.state.version >= 8 and slice_.tenant in primary.state.aliased_at else 0
 
 
 def sum_of(versions: Numbers) -> int:

@@ -10,6 +10,10 @@ from efface.shard.writes import pending
 
 async def guard_for_new_hold(primary: Primary, call: guarding.GuardRecords) -> guarding.Found:
     await end_earlier_writes(primary, call.tenant)
+    if call.only:
+        await guarding.guard_records(primary, call.tenant, call.hold, call.only)
+        await primary.committed()
+        return guarding.Found(primary.state.position)
     known, unmerged = primary.state.holds.get(call.tenant, call.hold), primary.members.unmerged()
     await _guard_once(primary, call.tenant, call.hold)
     if unmerged and known and not known.is_in_force:

@@ -50,7 +50,8 @@ class MergedSlice:
         return self._posts.get(artifact, 0) > self._catalog.heads[artifact].seqno
 
     def names_erased_person(self, head: Head, body: Body) -> bool:
-        return self.namesakes.include_any(head, body, partial(self._door.unmentionable, self.tenant))
+        erased_among = partial(self._door.unmentionable, self.tenant)
+        return self.namesakes.include_any(head, body, erased_among, partial(self._door.former_owners, self.tenant))
 
     def redacted(self, numbers: Numbers) -> dict[int, Redaction]:
         return self._door.redacted(self.tenant, self._catalog.heads, numbers)

@@ -58,6 +58,7 @@ Command = (
     | holds.HoldCommand
     | requests.OpenRequest
     | requests.UsesAliases
+    | requests.LogAliases
 )
 
 # No restore or fork may take these back.
@@ -74,6 +75,7 @@ Irrevocable = (
     | holds.Guard
     | holds.ReleaseHold
     | holds.Defer
+    | requests.LogAliases
     | requests.OpenRequest
 )
 

@@ -1,11 +1,12 @@
 """Commands that begin erasures, name their custodians and record what those have done."""
 
 # ruff: noqa: RUF012  # msgspec copies an empty default for each instance
-from typing import Literal
+from typing import Annotated, Literal
 
 from msgspec import Struct
 
 from efface.base.spellings import SubjectMatch
+from efface.base.versions import since
 from efface.cluster.control.commands.base import Base
 from efface.proof.receipt import Receipt
 
@@ -111,6 +112,7 @@ class Attested(Base):
     stuck: dict[bytes, int] = {}  # the tenants of the tasks that it could not confirm, with the rows that are left
     unswept: list[bytes] = []  # the tenants that the sweep has left out
     copies: list[str] = []  # the labels of the places that may still hold the store's rows. From version 6
+    read_for: Annotated[int, since(8)] = 0  # it has registered every row since the request at this position
 
 
 class LogLowered(Base):

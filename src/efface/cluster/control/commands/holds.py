@@ -1,7 +1,8 @@
 """Commands for legal holds, and for the erasures that they defer (journal/holds.md)."""
 
-from typing import ClassVar, NamedTuple
+from typing import Annotated, ClassVar, NamedTuple
 
+from efface.base import versions
 from efface.base.spellings import SubjectMatch
 from efface.cluster.control.commands.base import Base
 
@@ -15,7 +16,7 @@ class PlaceHold(Base):
     hold: bytes  # the digest of its id
     id: str
     fingerprint: bytes  # a keyed digest of its targets
-    targets: bytes  # but for those that are erased already
+    targets: bytes  # but for those that are erased already. From version 8, subjects as aliases too
     owners: dict[bytes, bytes]  # of the targets that are aliases. The hold takes them too
     whole: bytes  # the digest of `everything`, which every hold guards
     at_ms: int
@@ -36,6 +37,7 @@ class Guard(Base):
     hold: bytes
     digests: bytes
     is_rescued: bool = False
+    are_targets: Annotated[bool, versions.since(8)] = False  # aliases have added them (server/held_aliases.py)
 
 
 class JudgeGuards(Base):
