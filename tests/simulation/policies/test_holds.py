@@ -182,9 +182,10 @@ async def test_a_request_is_held_and_completes_after_the_release(shop):
     assert (status.state, status.held, len(status.erasures), status.tenants) == ("held", 1, 1, 2)
     assert (await shop.found("text"), await other.found("text")) == (["hers", "other", "shared"], [])
     assert await shop.ask("get_request", id="DSR-1") == await shop.ask("create_request", erasure()) == status
-    assert (await refusal(case(shop, "DSR-1")), await erase(shop, "cy")) == ((409, "held"), [[]])
-    [begun] = await release(shop)
-    assert set((done := await completed(shop)).erasures) == {begun, *status.erasures}
+    assert (await refusal(case(shop, "DSR-1")), await erase(shop, "cy")) == ((409, "held"), [["LIT-1"]])
+    begun = await release(shop)
+    [own] = set((done := await completed(shop)).erasures) - set(status.erasures)
+    assert (len(done.erasures), len(begun), own in begun) == (2, 2, True)
     assert (done.held, len(await case(shop, "DSR-1"))) == (0, 3)
 
 
