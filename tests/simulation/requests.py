@@ -7,13 +7,15 @@ after a restore or a give-up.
 import asyncio
 import itertools
 import random
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 from efface.api import requests as r
 from efface.api import schemas as s
 from efface.base.errors import Refused
-from efface.base.tasks import insist
+from efface.base.tasks import attempt_all, insist
+from efface.outside import AsyncPurger
 from tests.simulation.clients import Clients
 from tests.simulation.loop import Violation
 
@@ -30,7 +32,9 @@ class Customer:
 
 
 class Requests:
-    def __init__(self, clients: Clients) -> None:
+    def __init__(self, clients: Clients, purgers: Sequence[AsyncPurger] = ()) -> None:
+        """A request waits for the `purgers` of the outside stores, so they must run until the end."""
+        self._purgers = purgers
         self._clients, self._history, self._numbers = clients, clients.history, itertools.count(1000)
         self._random = random.Random(f"requests {clients.world.seed}")
         self._customers = [Customer(self._address()) for _ in range(3)]
@@ -60,6 +64,7 @@ class Requests:
             await self._repeat(customer)
         for request, first in (each for customer in self._customers for each in customer.requests):
             while first.found and (await self._ask("get_request", id=request.id)).state != "complete":
+                await attempt_all(purger.run_once() for purger in self._purgers)
                 await asyncio.sleep(1)
 
     async def _ask(self, name: str, tenant: str = "", request: Any = None, id: str = "") -> Any:

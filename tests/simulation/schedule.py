@@ -90,7 +90,8 @@ async def faults_then_calm(clients: Clients, more: Sequence[Any] = ()) -> None:
     load = {0: Retaining, 1: OutsideLoad, 2: Answers}.get(clients.world.seed % OUTSIDE_EVERY)
     outside = [await load(clients).open()] if load else []
     if clients.world.seed % REQUESTS_EVERY == 0:
-        outside.append(await Requests(clients).open())
+        purgers = [each.purger for each in outside if isinstance(each, OutsideLoad)]
+        outside.append(await Requests(clients, purgers).open())
     outside += [await load(clients).open() for load in more]
     for _ in range(clients.world.random.choice((1, 1, 2))):
         others = (each.run(FAULT_PHASE_S) for each in (faults, source, *outside))

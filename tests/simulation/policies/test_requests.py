@@ -258,6 +258,8 @@ async def test_it_waits_for_an_earlier_erasure_that_may_have_taken_the_alias(sho
     assert (await outside.status_after(20, await outside.erase("u1"))).state == "verifying"
     [own] = (await shop.ask("create_request", erasure(tenants=tenants))).erasures
     assert (await shop.status_after(20, own)).state == "complete"
+    while sweep := (await shop.ask("custodian_work", {"skip": 0}, id="table")).sweep:  # and none of its tasks
+        await shop.ask("custodian_receipts", {"results": [{"token": sweep, "remaining": 0}]}, id="table")
     assert (await shop.ask("get_request", id="DSR-1")).state == state
     await shop.ask("retire_custodian", {"abandon": True}, id="table")
     await completed(shop)
