@@ -113,6 +113,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Why searches failed at full size, and why they cost more there](search-balance.md)
 - [The index for large tenants](vector-index.md)
 - [Signs first: fewer bytes for each search](signs-first.md)
+- [An undo log gives a search its snapshot](undo-log.md)
 - [Searches in a burst, the Python of a search, and TLS](batch-interval.md)
 - [Scanning a spread tenant's parts together](spread-scans.md)
 - [Recall on data that the rule was not made for](recall.md)

@@ -23,7 +23,7 @@ _SHARE_OF_MEMORY = 0.4
 _LEAST_REGION_BYTES, _REGION_BYTES_A_BUDGET_BYTE = 16 << 30, 64
 _ROOM_TO_GROW = 3  # large tables of rows reserve more than they touch
 _MOST_BYTES = 1 << 42
-_FORMAT = b"effeidx3"
+_FORMAT = b"effeidx4"
 _HEADER = struct.Struct("8s5Q")  # the format, a region's bytes, the budget, the seed, writers, readers
 _MOST_WRITERS, _MOST_READERS = 64, 1024
 _THREADS_A_READER = 2  # each has a pin
@@ -34,7 +34,7 @@ _TURN = 1 << _SCOPE_BITS
 _MAP_FIXED, _MAP_NORESERVE, _MADV_COLLAPSE = 0x10, 0x4000, 25
 
 # An entry of the directory is the kernel's Entry, then the name of its slice, then its folder.
-NEXT, ROOT, SWAPS, GENERATION, LIVE, WORDS, HAS_HIDDEN, THINNED, MANY, NAME = range(10)
+NEXT, ROOT, SWAPS, GENERATION, LIVE, WORDS, HAS_HIDDEN, THINNED, MANY, UNDO_LOG, NAME = range(11)
 NAME_FORMAT = struct.Struct("16sII")  # tenant, shard, the folder's bytes
 
 ffi.cdef("""

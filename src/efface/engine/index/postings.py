@@ -12,7 +12,7 @@ import numpy as np
 
 from efface.engine.index.batch import Batch, SortedWords
 from efface.engine.index.heap import Blocks
-from efface.engine.index.kernel import Pointer, lib, u32, u64
+from efface.engine.index.kernel import Pointer, ffi, lib, u32, u64
 from efface.engine.index.rows import Rows
 from efface.engine.index.runs import OpenRun, Run, as_flags, described, hidden_in, rewrite, rows_of
 
@@ -66,8 +66,9 @@ class Postings:
         if open_.most_documents > lib.OPEN_DOCS or open_.room > _MOST_OPEN_POSTINGS:
             self._close(batch.sorted_words if open_.documents == batch.rows else None)
 
-    def switch(self, numbers: Pointer, count: int, is_hidden: bool) -> None:
-        lib.switch_documents(self._arena.base, u64(self._places), u32(self._homes), numbers, count, is_hidden)
+    def switch(self, numbers: Pointer, count: int, is_hidden: bool, log: Pointer) -> None:
+        """`log` is the undo log, or NULL for runs that no reader can see yet."""
+        lib.switch_documents(self._arena.base, u64(self._places), u32(self._homes), numbers, count, is_hidden, log)
 
     def _begin(self, batch: Batch) -> OpenRun:
         """With room for more batches like this one, but no more than a small part holds anyway."""
@@ -161,7 +162,7 @@ class Postings:
         self._replace([*olds], await run(partial(rewrite, self._blocks, olds, gone, self._rows.taken >= _LARGE_ROWS)))
         for old, before in zip(olds, gone, strict=True):
             is_hidden_since = as_flags(hidden_in(self._arena, old), old.documents) > as_flags(before, old.documents)
-            self.switch(u32(rows := rows_of(self._arena, old)[is_hidden_since]), len(rows), True)
+            self.switch(u32(rows := rows_of(self._arena, old)[is_hidden_since]), len(rows), True, ffi.NULL)
 
     def _is_full(self, runs: list[Run]) -> bool:
         effort, documents = (_HUGE_EFFORT, _HUGE_DOCUMENTS) if self._is_huge else (_FULL_EFFORT, _FULL_DOCUMENTS)

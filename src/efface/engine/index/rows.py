@@ -114,20 +114,21 @@ class Rows:
     def _firsts(self) -> Array:
         return np.flatnonzero((self.table["chunk"] & lib.HAS_VECTOR - 1 == 0) & (self.live != 0)).astype(np.uint32)
 
-    def show(self, firsts: Pointer, kinds: bytes, scratch: Pointer) -> None:
+    def show(self, firsts: Pointer, kinds: bytes, scratch: Pointer, log: Pointer) -> None:
         """No live item of the part may have the key of one of these."""
         lib.note_items(self.pointer, self._slots, self._slot_count, firsts, len(kinds))
         self._filled += len(kinds)
-        self._switch(firsts, kinds, scratch)
+        self._switch(firsts, kinds, scratch, log)
 
-    def hide(self, firsts: Pointer, scratch: Pointer) -> None:
-        count = -self._switch(firsts, bytes(len(firsts)), scratch)
+    def hide(self, firsts: Pointer, scratch: Pointer, log: Pointer) -> None:
+        count = -self._switch(firsts, bytes(len(firsts)), scratch, log)
         self.hidden.frombytes(ffi.buffer(scratch, 4 * count))
         self.hides += count
 
-    def _switch(self, firsts: Pointer, values: bytes, switched: Pointer) -> int:
+    def _switch(self, firsts: Pointer, values: bytes, switched: Pointer, log: Pointer) -> int:
         """Returns how many more rows are live."""
-        lib.switch_items(self.pointer, self.live_pointer, firsts, len(values), values, switched, tally := self.tally)
+        tally = self.tally
+        lib.switch_items(self.pointer, self.live_pointer, firsts, len(values), values, switched, tally, log)
         before, self.live_count = self.live_count, tally[RECORD] + tally[ARTIFACT]
         return int(self.live_count - before)
 

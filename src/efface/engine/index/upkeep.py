@@ -17,6 +17,7 @@ from efface.engine.index.part import STEP_ROWS, Part
 from efface.engine.index.postings import OnThread
 from efface.engine.index.rows import Sweep
 from efface.engine.index.runs import Scratch
+from efface.engine.index.undo import UndoLog
 
 T = TypeVar("T")
 
@@ -32,12 +33,19 @@ class Upkeep:
         """The slice adds to `parts`."""
         self._blocks, self._arena, self._parts = blocks, blocks.arena, parts
         self._scratch, self._run, self._generations = scratch, run, generations
+        self.undo = UndoLog(blocks)
         self.expected_rows = 0  # that a copy will bring in all
         self.is_stopped = False  # the slice is unpublished, so only wiping is left to do
         self._has_thread = self._inspecting = False
         self._latest: asyncio.Task[Any] | None = None
 
     def announce(self) -> None:
+        """Whoever reads the new generation and then searches finds the change, in a snapshot too."""
+        rows = 0
+        for part in self._parts:
+            part.count_rows()
+            rows += part.rows.capacity
+        self.undo.commit(rows)
         generation = next(self._generations)
         for part in self._parts:
             part.announce(generation)

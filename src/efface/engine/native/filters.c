@@ -87,7 +87,7 @@ INLINE size_t keep_marked(uint64_t *passing, const uint64_t *marks, size_t block
 size_t pass_filter(Reader *reader, const View *view, const Run *run) {
     Work *work = reader->work;
     uint64_t marks[MAX_DOCS / 64], *passing = work->passing, blocks = (run->filled + 63) / 64, count = run->filled;
-    const uint64_t *hidden = hidden_of(reader->arena, run), *continuing = continuing_of(reader->arena, run);
+    const uint64_t *continuing = continuing_of(reader->arena, run);
     const char *at = view->filter;
     FOR(b, blocks) passing[b] = ~0ull >> (64 - MIN(64, run->filled - 64 * b));
     uint64_t common[MAX_DOCS / 64], met[MAX_DOCS / 64], begun = 0; /* alternatives */
@@ -107,10 +107,11 @@ size_t pass_filter(Reader *reader, const View *view, const Run *run) {
     }
     FOR(b, begun ? blocks : 0) count += (passing[b] |= met[b]) != 0;
     unsigned __int128 sum = 0;
+    const uint64_t *hidden = count && view->only_live && !view->is_copy ? hidden_for(reader->arena, view, run, marks) : 0;
     FOR(b, blocks *= count > 0) {
         uint64_t others = LOAD(continuing[b]);
         sum = (sum >> 64) + ((unsigned __int128)(passing[b] &= ~others) << 1) + others;
-        passing[b] |= others & ~(uint64_t)sum, marks[b] = view->source.counted || !view->only_live ? ~0ull : ~hidden[b];
+        passing[b] |= others & ~(uint64_t)sum, marks[b] = hidden ? ~hidden[b] : ~0ull;
     }
     for (size_t t = 0; (count = keep_marked(passing, marks, blocks)) && view->all_words && t < work->terms;) {
         memset(marks, 0, 8 * blocks);

@@ -126,12 +126,12 @@ void list_rows(const Row *rows, const uint32_t *firsts, const uint32_t *chunks, 
 
 /* Gives each item's rows its value, and lists them. `tally` has the words of the live rows, then the rows by value. */
 void switch_items(const Row *rows, uint8_t *live, const uint32_t *firsts, uint32_t count, const char *values,
-                  uint32_t *switched, int64_t *tally) {
+                  uint32_t *switched, int64_t *tally, UndoLog *log) {
     FOR(i, count)
         for (uint32_t row = firsts[i]; row < LAST_ROW && live[row] != values[i]; row = rows[row].next) {
             tally[values[i] | live[row]] += values[i] ? 1 : -1,
                 tally[0] += values[i] ? rows[row].words : -rows[row].words;
-            live[row] = values[i], *switched++ = row;
+            log_word(log, live + row), live[row] = values[i], *switched++ = row;
         }
 }
 

@@ -197,9 +197,10 @@ void rewrite_runs(char *arena, Run *rewritten, const Run *olds, uint32_t count, 
 
 /* A row's home is the place of its run among the `runs` << 16 | its document. */
 void switch_documents(char *arena, const Offset *runs, const uint32_t *homes, const uint32_t *rows, uint32_t count,
-                      int is_hidden) {
+                      int is_hidden, UndoLog *log) {
     FOR(i, count) {
         char *bits = arena + runs[homes[rows[i]] >> 16] + (uint16_t)homes[rows[i]] / 8, own = 1 << homes[rows[i]] % 8;
+        if (log) log_word(log, bits);
         *bits = is_hidden ? *bits | own : *bits & ~own;
     }
 }

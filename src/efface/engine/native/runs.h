@@ -49,6 +49,17 @@ INLINE Run run_at(const Reader *reader, Offset at) {
     return run.filled = filled, held(reader) ? run : (Run){.terms = OPEN};
 }
 
+/* The bits of the documents that are hidden for the view, which may be made in `room`. An undo of an open run's bits
+   says nothing of the documents that came after it, so their rows are asked. */
+INLINE const uint64_t *hidden_for(const char *arena, const View *view, const Run *run, uint64_t *room) {
+    Snapshot *snapshot = view->source.snapshot;
+    if (!snapshot && !view->is_copy) return hidden_of(arena, run);
+    if (snapshot && run->terms != OPEN) return words_then(snapshot, hidden_of(arena, run), blocks_of(run), room), room;
+    memset(room, 0xFF, 8 * blocks_of(run));
+    FOR(d, run->filled) room[d / 64] ^= (uint64_t)(kind_of(&view->source, LOAD(rows_of(arena, run)[d])) != 0) << d % 64;
+    return room;
+}
+
 INLINE uint64_t mix(uint64_t value) {
     unsigned __int128 product = (unsigned __int128)value * 0x9E3779B97F4A7C15;
     return (uint64_t)product ^ (uint64_t)(product >> 64);

@@ -50,14 +50,11 @@ static void touch_terms(const char *arena, const Run *runs, size_t count, const 
 INLINE void touch_postings(Postings some) { FOR(i, MIN(some.count + 15, 1024) / 16) (void)LOAD(some.from[16 * i]); }
 
 /* Takes the documents that do not count off the holders. `of` has the run's postings. */
-static void discount(Reader *reader, const Source *source, const Run *run) {
+static void discount(Reader *reader, const View *view, const Run *run) {
     Work *work = reader->work;
-    uint64_t out[MAX_DOCS / 64], *hidden = source->counted ? memset(out, 0, sizeof out) : hidden_of(reader->arena, run);
+    uint64_t room[MAX_DOCS / 64];
+    const uint64_t *hidden = hidden_for(reader->arena, view, run, room);
     uint32_t blocks[MAX_DOCS / 64 + 1], count = 0;
-    FOR(d, source->counted ? run->filled : 0) {
-        uint32_t row = LOAD(rows_of(reader->arena, run)[d]);
-        if (row >= source->rows || !source->counted[row]) set_bit(out, d, 1);
-    }
     FOR(b, blocks_of(run)) blocks[count] = b, count += hidden[b] != 0;
     FOR(t, count ? work->terms : 0) if (!work->of[t].column) touch_postings(work->of[t]);
     FOR(t, count ? work->terms : 0) {
@@ -66,10 +63,10 @@ static void discount(Reader *reader, const Source *source, const Run *run) {
         for (const uint32_t *b = blocks; some.column && b < blocks + count; b++)
             gone += __builtin_popcountll((some.column[*b].low | some.column[*b].high) & hidden[*b]);
         FOR(p, some.column ? 0 : some.count)
-            gone += ((uint32_t *)hidden)[some.from[p] >> 21] >> (some.from[p] >> 16) % 32 & 1;
+            gone += bit_at(hidden, some.from[p] >> 16);
         work->weights[t].holders -= gone, reader->budget -= some.column ? count : some.count / 2;
     }
-    reader->budget -= source->counted ? run->filled / 2 : 0;
+    reader->budget -= view->is_copy ? run->filled / 2 : 0;
 }
 
 void count_holders(Reader *reader, const View *view) {
@@ -81,8 +78,9 @@ void count_holders(Reader *reader, const View *view) {
         touch_terms(reader->arena, runs, count, work);
         FOR(r, count) {
             find_terms(reader, runs + r);
-            FOR(t, work->terms) work->weights[t].holders += holders_of(work->of[t]);
-            if (view->only_live) discount(reader, &view->source, runs + r);
+            uint32_t any = 0;
+            FOR(t, work->terms) work->weights[t].holders += holders_of(work->of[t]), any |= holders_of(work->of[t]);
+            if (view->only_live && any) discount(reader, view, runs + r);
         }
     }
 }
