@@ -6,10 +6,12 @@ import json
 import pytest
 
 from efface.engine.index import reader
+from efface.engine.index.batch import ANY_KIND
 from efface.engine.index.kernel import lib
 from efface.engine.index.part import Part
 from efface.engine.index.reader import merge
 from efface.engine.index.rows import Rows
+from efface.engine.index.undo import is_overrun, log_of
 from tests.index.harness import TENANT, clustered, digest, numbered, query
 
 COUNT = 300
@@ -66,20 +68,25 @@ def test_a_writer_that_is_paused_in_a_replacement_makes_a_search_partial(node, i
 
 @pytest.mark.parametrize("turns", range(6))
 @pytest.mark.parametrize("fields", [{"text": "common"}, {"vector": [1.0] * 64}], ids=["words", "vector"])
-async def test_no_purge_takes_a_row_that_a_search_counts_on(node, items, monkeypatch, fields, turns):
+@pytest.mark.parametrize("on_a_copy", [True, False])
+async def test_no_purge_takes_a_row_that_a_search_counts_on(node, items, monkeypatch, fields, turns, on_a_copy):
     """The search begins some turns of the loop after the purge does, and its rows are replaced at once."""
     monkeypatch.setattr("efface.engine.index.upkeep._PATIENCE_POLLS", 1 << 30)
     node.add(items[:10])
+    node.index._upkeep.undo.commit(1 << 20)  # so that it has room for all
     purging = asyncio.gather(node.index.purge(), node.index.purge())
     for _ in range(turns):
         await asyncio.sleep(0)
     pin = node.reader._enter(reader.ANY_TENANT)
     entries = node.reader._entries_of(SLICES[0])
     lives = node.reader._live_between_swaps(entries)
+    snapshot = node.reader._begin_snapshot(log_of(node.heap.arena, entries[0]), entries, sources := {})
+    sources = [reader._copied_source(entries[0], lives[0], ANY_KIND) if on_a_copy else sources[entries[0]]]
     node.add(items)
     for _ in range(50):
         await asyncio.sleep(0)
-    reply = node.reader._search(entries, lives, query(**fields, k=1000), 0)
+    reply = node.reader._search(entries, sources, query(**fields, k=1000), 0)
+    assert not is_overrun(snapshot)
     assert node.reader._leave(pin) and ids(reply) == EVERYONE
     await purging
 
