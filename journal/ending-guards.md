@@ -38,4 +38,15 @@ A verdict is not rescued from a fork, since a guard too many is safe. A preview 
 
 ## Costs
 
-COSTS
+A write in a tenant with a hold makes one more query. A guard that is backed, as nearly all are, costs a deferral one call to each primary and one entry.
+
+These ran on three nodes with 20,000 records, half of them held, on eight cores of a crowded machine. They are the least and the most of three rounds of 20 calls,
+in ms for each call. Two earlier pairs of runs agreed, but for stalls of seconds from an unrelated fault in appending.
+
+| Call | 0.4.0 | Now |
+| --- | --- | --- |
+| A write of a new held record | 39 to 46 | 40 to 44 |
+| A preview of somebody in a held record | 13 to 14 | 16 to 18 |
+| His deferral, with the deletion of his artifacts | 37 to 39 | 55 to 60 |
+| 5,000 deferrals in one call, once | 861 | 1,317 |
+| A deletion beside a hold and a custodian, which [is now dated](holds.md#outside-rows) | 25 to 27 | 46 to 48 |
