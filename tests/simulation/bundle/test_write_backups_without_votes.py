@@ -120,7 +120,7 @@ async def test_a_voter_opens_the_write_backups_only_to_the_primary_of_a_shard_th
 
 
 @pytest.mark.parametrize("lost", ["the primary", "a voter"])
-@patch("efface.cluster.control.state.first_placement", lambda members, _: [tuple(m.name for m in members[:-4:-1])])
+@patch("efface.cluster.control.state.first_placement", lambda members, *_: [tuple(m.name for m in members[:-4:-1])])
 @simulated(nodes=11, evict_after_s=5.0)
 async def test_a_restore_keeps_the_writes_and_an_open_erasure_if_a_node_is_lost_as_the_key_is_asked_for(shop, lost):
     async def lose(node: str) -> None:

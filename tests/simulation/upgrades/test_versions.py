@@ -94,6 +94,26 @@ async def test_a_new_cluster_has_the_new_version_from_its_first_entry(clients):
     assert status.version == NEW and not status.behind and not any("upgrade" in text for text in status.warnings)
 
 
+def shards_of_first_node(state):
+    return [number for number, shard in enumerate(state.shards) if "n1" in shard.wanted]
+
+
+@scenario(nodes=6, shards=6)
+async def test_a_new_cluster_numbers_a_nodes_shards_in_a_row(clients):
+    assert shards_of_first_node(clients.world.etcd.state) == [0, 1, 2]
+
+
+@scenario(nodes=6, shards=6, speaks=PREVIOUS)
+async def test_a_cluster_of_the_previous_version_keeps_the_numbers_of_its_shards(clients):
+    world = clients.world
+    await install(clients, SPOKEN)
+    await finish(world)
+    founded = ClusterState()
+    for command in entries(world)[0].commands:
+        founded.apply(command)
+    assert shards_of_first_node(founded) == shards_of_first_node(world.etcd.state) == [0, 3, 4]
+
+
 @scenario(speaks=PREVIOUS)
 async def test_nodes_go_forward_and_back_and_what_is_new_waits_for_the_finish(clients):
     world = clients.world

@@ -9,6 +9,7 @@ from efface.base.config.settings import Member
 
 REPLICAS = 3
 DEFAULT_STORES = (2, 3, 4)  # the counts of store processes that a machine may get unasked
+CELLS_IN_A_ROW_SINCE = 8
 
 
 class Pool:
@@ -44,7 +45,7 @@ class Pool:
             insort(self._zones[member.zone], place)
 
 
-def first_placement(members: Sequence[Member], shards: int) -> list[tuple[str, ...]]:
+def first_placement(members: Sequence[Member], shards: int, version: int) -> list[tuple[str, ...]]:
     """Each shard's nodes, the primary first: over as many zones as there are, and evenly over the nodes."""
     pool = Pool(members, {})
     led: Counter[str] = Counter()
@@ -57,6 +58,10 @@ def first_placement(members: Sequence[Member], shards: int) -> list[tuple[str, .
         names = sorted((member.name for member in chosen), key=led.__getitem__)
         led[names[0]] += 1
         placement.append(tuple(names))
+    cells = [*dict.fromkeys(map(frozenset, placement))]
+    if version >= CELLS_IN_A_ROW_SINCE and sum(map(len, cells)) == len(frozenset().union(*cells)):
+        # Each node is in one cell, so its shards get numbers in a row, which suit any count of stores.
+        return sorted(placement, key=lambda nodes: cells.index(frozenset(nodes)))
     return _numbered_across_stores(placement)
 
 

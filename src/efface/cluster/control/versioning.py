@@ -28,5 +28,6 @@ def objection(state: Membership, commands: Sequence[c.Command]) -> Unavailable |
 def with_first_version(state: Membership, commands: list[c.Command], speaks: Versions) -> list[c.Command]:
     """A new cluster has no way back, and nor has one that this release cannot be rolled over. So neither waits."""
     if state.version < speaks.oldest < speaks.newest and any(type(command) is c.Restarted for command in commands):
-        return [*commands, c.SetVersion(speaks.newest)]
+        first = c.SetVersion(speaks.newest)  # a new cluster is founded by that version's rules
+        return [*commands, first] if state.nodes else [first, *commands]
     return commands
