@@ -13,7 +13,9 @@ import loading
 import packing
 import reporting
 import rounds
+import sampler
 import starting
+import time_table
 from jobs import STILL_RUNNING, cancel_job, run_as_job, wait_for_job
 from machine import Machine
 from run_plan import RunPlan
@@ -43,7 +45,14 @@ def pack(kit: Path, minio: Path) -> None:
 @click.argument("kit", type=_folder)
 @click.option("--server", "servers", metavar="HOST:PORT@ZONE", multiple=True, required=True)
 @click.option("--loaders", type=_count, default=6, help="Machines that run `efface bench`.")
-@click.option("--bucket", metavar="HOST:PORT", required=True)
+@click.option(
+    "--bucket",
+    "buckets",
+    metavar="HOST:PORT[/FOLDER]",
+    multiple=True,
+    required=True,
+    help="One machine, or an even number that share the objects. Several need an empty FOLDER each.",
+)
 @click.option("--spare", "spares", metavar="HOST:PORT", multiple=True, help="One for each server of the last zone.")
 @click.option("--shards", type=_count, default=120)
 @click.option("--chunks", type=_count, default=2_000_000_000)
@@ -58,15 +67,22 @@ def pack(kit: Path, minio: Path) -> None:
 @click.option("--burst-s", type=_count, default=60)
 @click.option("--processes", type=_count, default=8, help="Of each loader.")
 @click.option("--chaos-rate", type=_count, default=500)
-@click.option("--snapshot", is_flag=True, help="Take one after loading. The bucket must have room for all the data.")
+@click.option("--snapshot", is_flag=True, help="Take one after loading, besides any that the cluster takes itself.")
 @click.option("--memory-gb", type=float, help="Occupy the rest of each server's memory, so that its data does not fit.")
 @click.option("--set", "pairs", metavar="KEY=VALUE", multiple=True, help="A setting of the cluster.")
 def plan(kit: Path, pairs: tuple[str, ...], **given) -> None:
     """Write a new cluster's keys and the run's sizes to KIT, in place of any earlier ones.
 
-    Machines are numbered from 0 in this order: the servers, the loaders, the judge, the bucket, the spares.
+    Machines are numbered from 0 in this order: the servers, the loaders, the judge, the bucket's, the spares.
     """
     RunPlan(**given).write(kit, split_settings(pairs))
+
+
+@main.command()
+@click.argument("folders", type=click.Path(exists=True, file_okay=False, path_type=Path), nargs=-1, required=True)
+def table(folders: tuple[Path, ...]) -> None:
+    """Print where the time of each stage went. FOLDERS hold copies of the machines' RESULTS, made after `report`."""
+    click.echo("\n\n".join(time_table.tables(folders)))
 
 
 @main.group()
@@ -92,6 +108,7 @@ def on(context: click.Context, kit: Path, index: str, work: Path, results: Path)
 @click.pass_obj
 def start(machine: Machine) -> None:
     """Start the bucket and the nodes, and wait until the cluster is healthy."""
+    machine.spawn("sampler", [sys.executable, *sys.argv[:-1], "sample"])
     starting.start(machine)
 
 
@@ -144,10 +161,17 @@ def cancel(machine: Machine) -> None:
 
 
 @on.command()
+@click.option("--log-kb", type=_count, default=500, help="The most that a log may take, once it is compressed.")
 @click.pass_obj
-def report(machine: Machine) -> None:
-    """Print the table of all rounds, and put the end of each node's log in RESULTS."""
-    reporting.report(machine)
+def report(machine: Machine, log_kb: int) -> None:
+    """Print the figures of all rounds, and put each machine's logs and samples in RESULTS."""
+    reporting.report(machine, 1000 * log_kb)
+
+
+@on.command(hidden=True)
+@click.pass_obj
+def sample(machine: Machine) -> None:
+    sampler.sample_forever(machine)
 
 
 @on.command()

@@ -40,8 +40,9 @@ class Job:
             self.sleep(1.0)
         return list(map(self._read, paths))
 
-    def has(self, key: str) -> bool:
-        return bool(self._posted(key))
+    @property
+    def has_all_results(self) -> bool:
+        return len(self._posted("result")) == self.machine.plan.loaders
 
     def sleep(self, seconds: float) -> None:
         """Raises as soon as another machine's part has failed, since this one's is then of no use."""

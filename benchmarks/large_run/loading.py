@@ -15,6 +15,7 @@ from efface.bench import meters
 
 READING_S = 10
 OBJECTIONS = 3  # in a row, since a training takes memory for a while
+LEAST_BUCKET_BYTES = 2e9
 CHECKED_SHARE = 0.5  # after that, going on is cheaper than beginning again
 
 
@@ -22,11 +23,13 @@ def load(job: Job, within_s: float, check_from_s: float) -> None:
     match job.machine.role:
         case "server":
             _watch(job, within_s, check_from_s)
+        case "bucket":
+            _watch_bucket(job)
         case "loader":
             _write(job)
         case "judge":
-            timeline = reporting.Timeline(job.machine, time.time())
-            while not job.has("result"):
+            timeline = reporting.Timeline(job, "load", time.time())
+            while not job.has_all_results:
                 job.sleep(READING_S)
                 timeline.note()
             reporting.conclude(job, {"stage": job.name})
@@ -49,7 +52,7 @@ def _watch(job: Job, within_s: float, check_from_s: float) -> None:
     sharers = sum(server.startswith(f"{host}:") for server in machine.plan.servers)
     job.gather("tenants", 1)
     began = time.monotonic()
-    while not job.has("result"):
+    while not job.has_all_results:
         job.sleep(READING_S)
         own = machine.meters()
         if not own or meters.total(own, "efface_processes_silent"):
@@ -67,6 +70,18 @@ def _watch(job: Job, within_s: float, check_from_s: float) -> None:
         objections = objections + 1 if is_checked and objection(expected, limit) else 0
         if objections >= OBJECTIONS:
             raise click.ClickException(objection(expected, limit))
+
+
+def _watch_bucket(job: Job) -> None:
+    """From seven servers up it gets all the data. A full bucket would stop the erasures too."""
+    folder = str(job.machine.bucket_folder)
+    at_first = psutil.disk_usage(folder).free
+    while not job.has_all_results:
+        job.sleep(READING_S)
+        free = psutil.disk_usage(folder).free
+        print(f"{(at_first - free) / 1e9:.2f} GB of disk taken, {free / 1e9:.1f} free")
+        if free < LEAST_BUCKET_BYTES:
+            raise click.ClickException("the bucket is nearly full")
 
 
 def _words(use: Use) -> str:

@@ -32,6 +32,7 @@ class Machine:
         self.plan, self.index, self.work, self.results = RunPlan.read(kit), index, work, results
         self.role = self.plan.roles[index]
         self.rank = index - self.plan.roles.index(self.role)  # among the machines of its role
+        self.bucket = self.plan.bucket_for(index)
         self.cluster = work / FOLDER
         self.client_toml = self.cluster / layout.CLIENT_FILE
         results.mkdir(parents=True, exist_ok=True)
@@ -41,11 +42,16 @@ class Machine:
                 layout.set_urls(self.cluster, [self.node.me.url(self.node.settings.tls)])
         if RunPlan.read(work) != self.plan:
             raise click.UsageError(f"{work} holds the data of another plan; give an empty folder")
-        os.environ.update(self.plan.environment)
+        os.environ.update(self.plan.environment(index))
 
     @property
     def has_node(self) -> bool:
         return self.role in ("server", "spare")
+
+    @property
+    def bucket_folder(self) -> Path:
+        _, slash, folder = self.plan.buckets[self.rank].partition("/")
+        return Path(slash + folder) if folder else self.work / "bucket"
 
     @cached_property
     def node(self) -> settings.NodeConfig:

@@ -2,20 +2,23 @@
 
 import contextlib
 import json
+import lzma
 import subprocess
 import sys
 import time
 from pathlib import Path
 
 import click
+import logs
+import msgspec
 from jobs import Job
 from machine import EFFACE, Machine
+from samples import SAMPLES, Span
 
 from efface.base.errors import Unavailable
 from efface.bench import meters
 
 RESTARTED_WITHIN_S = 60
-LOG_BYTES = 200_000
 HEADLINES = [
     "searches_per_s",
     "searches_per_cpu_s",
@@ -53,9 +56,10 @@ FURTHER = [
 class Timeline:
     """Prints the state of the cluster, with the seconds since `zero`, which is a UNIX time."""
 
-    def __init__(self, machine: Machine, zero: float) -> None:
-        self._machine, self._zero = machine, zero
-        self._before_s, self._before = self.now_s, machine.meters()
+    def __init__(self, job: Job, kind: str, zero: float, first_s: float = 0) -> None:
+        self._machine, self._zero = job.machine, zero
+        self._before_s, self._before = self.now_s, job.machine.meters()
+        self._span = Span(job.name, kind, zero + first_s, zero + first_s)
 
     @property
     def now_s(self) -> float:
@@ -63,6 +67,8 @@ class Timeline:
 
     def note(self) -> bool:
         """Returns whether the cluster is healthy."""
+        self._span.ended = time.time()
+        (self._machine.results / f"{self._span.stage}.span").write_bytes(msgspec.json.encode(self._span))
         now_s, nodes, before = self.now_s, self._machine.meters(), self._before
         used_s = [nodes[url][meters.CPU_S] - before[url][meters.CPU_S] for url in meters.steady(before, nodes)]
         cores = [each / (now_s - self._before_s) for each in used_s]
@@ -118,9 +124,10 @@ def conclude(job: Job, figures: dict) -> None:
     sys.exit(int(bool(problems)))
 
 
-def report(machine: Machine) -> None:
-    if (log := machine.work / "node.log").exists():
-        (machine.results / log.name).write_bytes(log.read_bytes()[-LOG_BYTES:])
+def report(machine: Machine, log_bytes: int) -> None:
+    for log in machine.work.glob("*.log"):
+        (machine.results / f"{log.name}.xz").write_bytes(logs.packed(log.read_bytes(), log_bytes))
+    (machine.results / f"{SAMPLES}.xz").write_bytes(lzma.compress((machine.work / SAMPLES).read_bytes()))
     paths = sorted(machine.results.glob("*.json"), key=lambda path: path.stat().st_mtime)
     stages = [json.loads(path.read_text()) for path in paths]
     for name in "stage", "kind", "valid", *HEADLINES, *FURTHER:

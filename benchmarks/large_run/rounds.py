@@ -9,7 +9,6 @@ import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 
-import click
 import reporting
 import starting
 from jobs import Job
@@ -19,12 +18,12 @@ from efface.base.config import layout
 from efface.base.errors import Unavailable
 from efface.bench.plan import CERTIFIED_WITHIN_S, LEAVING_TENANT, Plan
 from efface.bench.workload import Workload, tenant_name
+from efface.cluster.control.absences import KEY_LEASE_S
 
 KINDS = "plain", "leave", "slow", "restart", "zone", "rebuild"
 LEAD_S = 4
 OTHER_JOBS = 400  # `efface chaos` keeps about 50 waiting, and leaves about 30 behind in each round
 CHAOS_NODES = 6  # it repeats its reads on every node that it knows: on 15, that was 8,000 a second whatever its rate
-REPLACE_TRIES = 60
 LINE_EVERY_S = 10
 HEALTHY_WITHIN_S = 60
 SLOW_STOPPED_S, SLOW_RUNNING_S = 0.2, 0.05
@@ -141,8 +140,8 @@ class Round:
         lost = f"n{plan.last_zone[machine.rank] + 1}"
         command = [*EFFACE, "cluster", "replace", str(machine.cluster), lost, plan.spares[machine.rank], "--yes"]
         # One node is replaced at a time, so it fails until this machine's turn comes. It is safe to repeat.
-        if all(job.outlast(subprocess.Popen(command)) for _ in range(REPLACE_TRIES)):
-            raise click.ClickException(f"{lost} could not be replaced; see {job.log}")
+        while job.outlast(subprocess.Popen(command)):
+            job.sleep(1)
         layout.set_urls(machine.cluster, [machine.node.me.url(tls)])
         starting.start_node(machine, until_ready=False)
         print(f"started in place of {lost}")
@@ -155,7 +154,8 @@ class Round:
         _use_present_nodes(machine)
         job.gather("prepared", 1)
         chaos = None if self.no_chaos else self._start_chaos(job)
-        timeline = reporting.Timeline(machine, self._start_time(job) + schedule.burst_at_s)
+        first_s = 0 if self.kind in ("plain", "leave") else min(0, self.fault_s)
+        timeline = reporting.Timeline(job, self.kind, self._start_time(job) + schedule.burst_at_s, first_s)
         self._await_fault(job)
         rebuild: Future | None = ThreadPoolExecutor().submit(_rebuild, machine) if self.kind == "rebuild" else None
         while True:
@@ -184,8 +184,10 @@ class Round:
     def _start_chaos(self, job: Job) -> subprocess.Popen:
         machine = job.machine
         with machine.client(retry_s=60) as client:
-            options = [f"--set=evict_after_s={client.settings()['evict_after_s']}", f"--rate={machine.plan.chaos_rate}"]
-            urls = [node.url for node in client.cluster().nodes]
+            evict_after_s, urls = float(client.settings()["evict_after_s"]), [n.url for n in client.cluster().nodes]
+        # A node that is being replaced is revoked as soon as it has dropped its key.
+        revoked_after_s = min(evict_after_s, KEY_LEASE_S) if self.kind == "zone" else evict_after_s
+        options = [f"--set=evict_after_s={revoked_after_s}", f"--rate={machine.plan.chaos_rate}"]
         # From the last server, which has the faults, evenly through the zones.
         known = shutil.copytree(machine.cluster, machine.work / "chaos", dirs_exist_ok=True)
         layout.set_urls(known, [*dict.fromkeys(urls[-1 - n * len(urls) // CHAOS_NODES] for n in range(CHAOS_NODES))])

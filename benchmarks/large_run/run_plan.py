@@ -13,7 +13,6 @@ BUCKET = "efface"
 FOLDER = "cluster"
 SETTINGS = {
     "tls": True,
-    "evict_after_s": 120,
     "bundle_path": f"s3://{BUCKET}/bundle",
     "snapshot_dir": f"s3://{BUCKET}/snapshots",
     "snapshot_interval_s": 0,
@@ -25,7 +24,7 @@ SETTINGS = {
 class RunPlan(msgspec.Struct, frozen=True):
     servers: tuple[str, ...]
     loaders: int
-    bucket: str
+    buckets: tuple[str, ...]
     spares: tuple[str, ...]
     shards: int
     chunks: int
@@ -53,6 +52,8 @@ class RunPlan(msgspec.Struct, frozen=True):
     def write(self, kit: Path, settings: dict[str, str]) -> None:
         if self.spares and len(self.spares) != len(self.last_zone):
             raise click.UsageError(f"give no --spare, or {len(self.last_zone)}: one for each server of the last zone")
+        if len(self.buckets) > 1 and (len(self.buckets) % 2 or not all("/" in each for each in self.buckets)):
+            raise click.UsageError("give one --bucket, or an even number with a FOLDER each")
         shutil.rmtree(folder := kit / FOLDER, ignore_errors=True)
         # The loader spreads each tenant in advance, over as many shards as it fills.
         sizes = {"spread_at_chunks": max(8_000_000, 2 * self.shard_chunks)}
@@ -64,7 +65,7 @@ class RunPlan(msgspec.Struct, frozen=True):
     @property
     def roles(self) -> list[str]:
         """Of each machine."""
-        counts = {"server": len(self.servers), "loader": self.loaders, "judge": 1, "bucket": 1}
+        counts = {"server": len(self.servers), "loader": self.loaders, "judge": 1, "bucket": len(self.buckets)}
         return [role for role, count in (counts | {"spare": len(self.spares)}).items() for _ in range(count)]
 
     @property
@@ -82,10 +83,13 @@ class RunPlan(msgspec.Struct, frozen=True):
     def server_chunks(self) -> float:
         return self.chunks * min(3, len(self.servers)) / len(self.servers)
 
-    @property
-    def environment(self) -> dict[str, str]:
+    def bucket_for(self, index: int) -> str:
+        """The address at which that machine asks. Each of the bucket's machines serves every object."""
+        return self.buckets[(index - self.roles.index("bucket")) % len(self.buckets)].partition("/")[0]
+
+    def environment(self, index: int) -> dict[str, str]:
         return {
-            "AWS_ENDPOINT_URL": f"http://{self.bucket}",
+            "AWS_ENDPOINT_URL": f"http://{self.bucket_for(index)}",
             "AWS_ACCESS_KEY_ID": BUCKET,
             "AWS_SECRET_ACCESS_KEY": self.bucket_secret,
         }

@@ -8,10 +8,12 @@ import time
 import timeit
 
 import click
+import msgspec
 import psutil
 import uvloop
 from machine import EFFACE, Machine, until
 from run_plan import BUCKET
+from samples import FACTS, Facts
 
 from efface.base.errors import Unavailable
 from efface.bundle import founding
@@ -46,7 +48,7 @@ def start(machine: Machine) -> None:
 
 
 def stop(machine: Machine) -> None:
-    for name in "node", "ballast", "bucket":
+    for name in "node", "ballast", "bucket", "sampler":
         machine.kill(name)
 
 
@@ -75,34 +77,43 @@ async def _is_ready(machine: Machine) -> bool:
 
 
 def _start_bucket(machine: Machine) -> None:
-    host, port = machine.plan.bucket.rsplit(":", 1)
-    address = machine.plan.bucket if host.startswith("127.") else f":{port}"
-    command = ["minio", "server", f"--address={address}", f"--certs-dir={machine.work}/certs", f"{machine.work}/bucket"]
+    host, port = machine.bucket.rsplit(":", 1)
+    address = machine.bucket if host.startswith("127.") else f":{port}"
+    machine.bucket_folder.mkdir(parents=True, exist_ok=True)
+    drives = [f"http://{each}" for each in machine.plan.buckets]
+    command = ["minio", "server", f"--address={address}", f"--certs-dir={machine.work}/certs"]
+    command += drives if len(drives) > 1 else [str(machine.bucket_folder)]
     login = {"MINIO_ROOT_USER": BUCKET, "MINIO_ROOT_PASSWORD": machine.plan.bucket_secret}
     # By default it keeps deleted objects for five minutes, and those of a full load would fill its disk.
     options = {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_API_DELETE_CLEANUP_INTERVAL": "10s"}
+    if len(drives) > 1:
+        # Each half of an object lies on one machine, with no parity. MINIO_CI_CD allows a folder on the root disk.
+        options |= {"MINIO_ERASURE_SET_DRIVE_COUNT": "2", "MINIO_STORAGE_CLASS_STANDARD": "EC:0", "MINIO_CI_CD": "on"}
     machine.spawn("bucket", command, None, **options, **login)
 
 
 async def _has_bucket(machine: Machine) -> bool:
     plan = machine.plan
-    if machine.role == "bucket":
+    if machine.role == "bucket" and machine.rank == 0:
         with contextlib.suppress(ArchiveError):
-            await Bucket(f"http://{plan.bucket}", BUCKET, "us-east-1", Keys(BUCKET, plan.bucket_secret)).request(
+            await Bucket(f"http://{machine.bucket}", BUCKET, "us-east-1", Keys(BUCKET, plan.bucket_secret)).request(
                 "PUT", {}
             )
     with contextlib.suppress(ArchiveError):
-        await BucketStore(f"s3://{BUCKET}", plan.environment).get("anything")
+        await BucketStore(f"s3://{BUCKET}", plan.environment(machine.index)).get("anything")
         return True
     return False
 
 
 def _describe(machine: Machine) -> str:
     """Machines of one kind differ, so every figure needs these beside it."""
-    host, port = machine.plan.bucket.rsplit(":", 1)
+    host, port = machine.bucket.rsplit(":", 1)
     trips_s = timeit.repeat(lambda: socket.create_connection((host, int(port))).close(), number=1, repeat=21)
     loop_s = min(timeit.repeat("sum(n * n for n in range(10**6))", timer=time.process_time, number=1, repeat=3))
     memory, disk = psutil.virtual_memory().available, psutil.disk_usage(str(machine.work)).free
+    name = machine.node.me.name if machine.has_node else f"{machine.role} {machine.rank}"
+    facts = Facts(name, machine.role, psutil.cpu_count(), loop_s * 1e3)
+    (machine.results / FACTS).write_bytes(msgspec.json.encode(facts))
     return (
         f"{psutil.cpu_count()} cores, {memory / 1e9:.1f} GB of memory and {disk / 1e9:.1f} GB of disk free,"
         f" round trip {statistics.median(trips_s) * 1e3:.1f} ms, a million squares in {loop_s * 1e3:.0f} ms"

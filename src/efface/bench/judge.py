@@ -167,6 +167,7 @@ def _judge_run(report: Report, runs: Sequence[Run]) -> None:
         report.require("recall_backlog", found, least=RECALL)
     figures["bytes_written_per_byte_erased"] = ratio(grown("purge_bytes_written"), grown("purge_bytes_erased"))
     figures["calm_write_p99_ms"] = _quantile(evidence, "written calmly", 0.99, 1000)
+    figures["write_p50_ms"] = _quantile(evidence, "written", 0.5, 1000)
     figures["write_p99_ms"] = _quantile(evidence, "written", 0.99, 1000)
     figures["searchable_p99_s"] = _quantile(evidence, "searchable", 0.99)
     figures["late_writes_refused"] = counts.get("late writes refused", 0)

@@ -28,6 +28,7 @@ TENANTS_IN_ORDER = 40
 TENANTS_AT_ONCE = 128
 LEAST_SHARD_CHUNKS = 2_000_000
 IDLE_CORES_PER_NODE = 0.25
+IDLE_CORES_PER_TENANT = 1e-5  # On each node, if that is more. With 50,000 tenants an idle node uses 0.3.
 SETTLE_READING_S = 2.0
 SETTLE_WITHIN_S = 600
 SCRUBBED_WITHIN_S = 30
@@ -82,11 +83,12 @@ async def _until_scrubbed(plan: Plan) -> None:
 async def settle(plan: Plan) -> bool:
     """Waits until no job is queued and the servers use next to no CPU. False if that does not happen."""
     before, deadline = await meters.read(plan.client_toml), time.monotonic() + SETTLE_WITHIN_S
+    idle_cores = max(IDLE_CORES_PER_NODE, IDLE_CORES_PER_TENANT * plan.workload.tenants)
     while time.monotonic() < deadline:
         await asyncio.sleep(SETTLE_READING_S)
         after = await meters.read(plan.client_toml)
         cores = meters.growth(before, after, meters.CPU_S) / SETTLE_READING_S
-        if cores < IDLE_CORES_PER_NODE * len(after) and not meters.total(after, meters.JOBS_WAITING):
+        if cores < idle_cores * len(after) and not meters.total(after, meters.JOBS_WAITING):
             return True
         before = after
     return False
