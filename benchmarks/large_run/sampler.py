@@ -2,6 +2,7 @@
 
 import contextlib
 import time
+from collections import defaultdict
 from typing import NoReturn
 
 import msgspec
@@ -23,7 +24,10 @@ def sample_forever(machine: Machine) -> NoReturn:
 def _sample(machine: Machine) -> Sample:
     node = machine.process("node")
     own = next(iter(machine.meters().values()), {}) if node else {}
-    is_whole = not own.get("efface_processes_silent")
+    totals = defaultdict[str, float](float)  # of each series, and of each family of them
+    for series, value in () if own.get("efface_processes_silent") else own.items():
+        for name in {series, series.partition("{")[0]}:
+            totals[name] += value
     cpu, disk, links = psutil.cpu_times(), psutil.disk_io_counters(), psutil.net_io_counters(pernic=True)
     return Sample(
         at=round(time.time(), 2),
@@ -35,7 +39,7 @@ def _sample(machine: Machine) -> Sample:
         free_memory_bytes=psutil.virtual_memory().available,
         free_disk_bytes=psutil.disk_usage(str(machine.work)).free,
         node_pid=node.pid if node else 0,
-        metrics={name: own[series] for name, series in METRICS.items() if series in own and is_whole},
+        metrics={name: totals[series] for name, series in METRICS.items() if totals},
     )
 
 

@@ -12,6 +12,7 @@ import msgspec
 from samples import FACTS, Span, Trace
 
 DONE_SHARE = 0.99  # of a machine's work. The rest is the steady load's, which never ends
+BURST_DONE_SHARE = 0.95  # since `efface chaos` goes on erasing
 LEAST_SHARE = 0.02  # of the most work on any machine. With less, a machine has no part in the phase
 STATES = "computing", "sending", "disk", "waiting", "stolen"
 MORE, MANY_CORES = 1.25, 0.5  # what makes a machine stand out: times the median, and cores beyond it
@@ -83,11 +84,11 @@ def _phases(span: Span, traces: Sequence[Trace]) -> str:
 def _finishes(traces: Sequence[Trace], metric: str, sign: int) -> list[Finish]:
     """The earliest first."""
     works = [sign * trace.growth(metric) for trace in traces]
-    finishes = []
+    finishes, share = [], BURST_DONE_SHARE if any(metric == each for _, each, _ in _BURST) else DONE_SHARE
     for trace, work in zip(traces, works, strict=True):
         if work > max(0, LEAST_SHARE * max(works)):
             times, changes = zip(*trace.steps(metric), strict=True)
-            ends = (at for at, done in zip(times, accumulate(changes), strict=True) if sign * done >= DONE_SHARE * work)
+            ends = (at for at, done in zip(times, accumulate(changes), strict=True) if sign * done >= share * work)
             finishes.append(Finish(next(ends), work, trace))
     return sorted(finishes, key=lambda finish: finish.at)
 
@@ -112,26 +113,26 @@ def _ailments(trace: Trace, peers: Sequence[Trace]) -> list[str]:
 
 def _roles(traces: Sequence[Trace]) -> str:
     """A machine that waits does so for a role with no idle cores, or for one process that uses a whole core."""
-    rows = []
+    rows: list[list[object]] = []
     for role in "server", "spare", "loader", "bucket", "judge":
         if some := [trace for trace in traces if trace.facts.role == role]:
             worst = max(trace.cores()["stolen"] for trace in some)
             rates = [fmean(t.rate(f"{way}_bytes") for t in some) / 1e6 for way in ("sent", "read", "written")]
             samples = [sample for trace in some for sample in trace.samples]
             free = min(s.free_memory_bytes for s in samples) / 1e9, min(s.free_disk_bytes for s in samples) / 1e9
-            rows.append((role, len(some), *_states(some), worst, *rates, *free, _busiest(some)))
-    rates = "Sent, MB/s", "Read", "Written", "Least free memory, GB", "And disk"
-    return _table(("Role", "Machines", *STATES, "Most stolen", *rates, "Busiest process"), rows)
+            rows.append([role, len(some), *_states(some), worst, *rates, *free, _busiest(some)])
+    heads = "Sent, MB/s", "Read", "Written", "Least free memory, GB", "And disk"
+    return _table(("Role", "Machines", *STATES, "Most stolen", *heads, "Busiest process"), rows)
 
 
 def _slow_searches(traces: Sequence[Trace]) -> str:
     servers = [trace for trace in traces if trace.growth("searches")]
     slow = [(trace.growth("searches") - trace.growth("prompt_searches"), trace) for trace in servers]
-    rows: list[Sequence[object]] = []
+    rows: list[list[object]] = []
     for count, trace in sorted(slow, key=lambda each: -each[0])[:8]:
         why = ", ".join([*_ailments(trace, servers), _busiest([trace])])
-        rows.append((trace.facts.name, round(trace.growth("searches")), round(count), *_states([trace]), why))
-    rows.append(("all", round(sum(t.growth("searches") for t in servers)), round(sum(count for count, _ in slow))))
+        rows.append([trace.facts.name, round(trace.growth("searches")), round(count), *_states([trace]), why])
+    rows.append(["all", round(sum(t.growth("searches") for t in servers)), round(sum(count for count, _ in slow))])
     return _table(("Machine", "Searches", "Over 50 ms in the node", *STATES, "What stands out"), rows)
 
 

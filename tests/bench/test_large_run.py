@@ -36,7 +36,7 @@ def test_the_table_gives_a_phases_times_and_says_why_the_last_machine_was_last(t
     (tmp_path / "round-0.span").write_text(json.dumps({"stage": "round-0", "kind": "plain", "began": 0, "ended": 60}))
     table = subprocess.check_output([sys.executable, KIT, "table", tmp_path], text=True)
     assert "Not valid: it gave no verdict." in table
-    assert "| purge | 10 | 14 | 20 | 50 | 25 | 2.0 | 0.5 | 0.0 | 1.4 | 0.1 | n9: stolen 1.0; store used 2.00 |" in table
+    assert "| purge | 10 | 14 | 20 | 48 | 24 | 2.0 | 0.5 | 0.0 | 1.4 | 0.1 | n9: stolen 1.0; store used 2.00 |" in table
 
 
 def test_a_log_that_is_too_large_keeps_its_rare_lines_and_the_ends_of_its_common_ones():
