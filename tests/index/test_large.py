@@ -185,3 +185,23 @@ async def test_a_load_that_leaves_upkeep_few_turns_is_trained_on_the_way(node, r
     (part,) = node.index._parts
     assert part.lists.centroids.count > 1
     assert len(part.postings.runs) < 20
+
+
+async def test_a_large_part_is_trained_for_its_size_once_it_has_stopped_growing(node, rng, monkeypatch):
+    monkeypatch.setattr("efface.engine.index.part._LEAST_OUTGROWN_ROWS", 10_000)
+    vectors = clustered(rng, 20_000, 160)
+    await node.load(numbered(vectors[:8000]), batch=8000)
+    assert not node.index.look_at_growth()
+    for start in range(8000, 20_000, 4000):
+        await node.load(numbered(vectors[start : start + 4000], start))
+        assert not node.index.look_at_growth()
+    (part,) = node.index._parts
+    assert part.lists.centroids.count == lists_for(8000, part.code)
+    assert node.index.look_at_growth() and node.index.due
+    while await node.index.maintain():
+        pass
+    assert part.lists.centroids.count == lists_for(20_000, part.code)
+    assert node.recall(vectors, clustered(rng, 100, 160)) >= 0.95
+    assert not node.index.look_at_growth()
+    part._planned_rows = 10_000  # as after a start, where a range of sizes gets that many lists
+    assert not node.index.look_at_growth()

@@ -3,10 +3,11 @@
 import asyncio
 from unittest.mock import PropertyMock, patch
 
+from efface.engine.index.part import Part
 from efface.engine.slice import Slice
 from efface.shard import upkeep
 from tests.simulation.plain import record
-from tests.simulation.scripted import simulated
+from tests.simulation.scripted import reach, simulated
 
 
 @simulated(shards=1, stores=1)
@@ -25,3 +26,25 @@ async def test_a_whole_shard_is_weighed_only_for_the_balancer(shop):
     with patch.object(Slice, "nbytes", new_callable=PropertyMock, return_value=1) as weigh:
         await asyncio.sleep(20)
     assert weigh.call_count <= 3 * 5
+
+
+@simulated(shards=1, stores=1)
+async def test_a_part_that_has_outgrown_its_lists_is_trained_with_no_further_write(shop):
+    await shop.store(record("a", "text"))
+    await shop.settle()
+    due, trained = set(), set()
+
+    def look_at_growth(part):
+        due.add(part)
+        part.is_settled = False
+        return True
+
+    async def train(part, *_):
+        trained.add(part)
+
+    async def are_all_trained():
+        return len(trained) == 3
+
+    needs_training = property(lambda part: part in due - trained)
+    with patch.multiple(Part, look_at_growth=look_at_growth, needs_training=needs_training, train=train):
+        await reach("a training on each replica", are_all_trained)
