@@ -45,7 +45,7 @@ Only from seven nodes up. It has not been measured.
 
 - A large shard's writes from before a lost binder or a damaged snapshot are exposed until [an interim snapshot](carbon-bases.md) is whole.
 - The operator had to give the shard up. [Now the cluster does](lossless-give-ups.md), if nothing is missing.
-- Nobody reads a carbon's items before a give-up, so damage to them shows only then, as a warning.
+- Nobody read a carbon's items before a give-up. [Now its primary does](bugs/write_backups_never_read_back.md).
 
 ## The checks
 

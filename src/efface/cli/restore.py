@@ -118,8 +118,9 @@ def restore(
         raise click.UsageError("give DIR, and --node for each new node or --kubernetes")
     addresses, settings = founder_addresses(addresses, namespace, nodes, zones), split_settings(pairs)
     if namespace:
-        kept = {"snapshot_dir": snapshots, "bundle_path": bundle, "bundle_mirrors": ",".join(mirrors)}
-        settings = kubernetes.settings_for_pods(settings, None if drill else kept)
+        for mirror in mirrors or [""]:  # one by one, since more may be given than the setting takes
+            kept = {"snapshot_dir": snapshots, "bundle_path": bundle, "bundle_mirrors": mirror}
+            settings = kubernetes.settings_for_pods(settings, None if drill else kept)
     mode: restoring.Mode = "drill" if drill else "take over" if take_over else "lost"
     done = asyncio.run(restoring.restore(folder, addresses, settings, source, mode))
     if done.abandonment:
@@ -171,7 +172,12 @@ async def _check(source: Source) -> None:
         raise Stop(Exit.FAILED, f"a restore is refused: {abandoned}")
     if findings.losses:
         raise Stop(Exit.FAILED, "the snapshot is damaged; a restore would load all the rest")
+    if damage := await restoring.damage_in(found):
+        raise Stop(Exit.FAILED, f"a restore needs {doubts.WORD}: {damage}")
     if doubt := await restoring.doubt_of(source, found):
+        is_copy = found.remains.tail and await doubts.of_bundle(found.remains, is_destroyed=False)
+        if not (is_copy or source.is_trusted):
+            raise Stop(Exit.FAILED, f"a restore needs {doubts.WORD}: {doubt}")
         say(f"A restore needs {doubts.WORD}: {doubt}.")
     elif caveat := restoring.caveat_of(found):
         say(f"Certificates would say that the restore could not be checked: {caveat}.")

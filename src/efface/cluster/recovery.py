@@ -274,8 +274,10 @@ class Recovery:
             (bundle.at(self._open_store(place)) for place in sorted({*known.read.values()})), BUNDLE_S
         )
         mirrors = [mirror for mirror, gate in found.items() if gate.mirror in known.read and gate.generation >= claimed]
-        if not known.suffice(found[mirror].mirror for mirror in mirrors):
-            raise Unavailable(f"a mirror of the recovery bundle does not answer ({', '.join(known.read.values())})")
+        if not known.suffice_for_control_log(found[mirror].mirror for mirror in mirrors):
+            raise Unavailable(
+                f"a mirror of the recovery bundle does not answer ({', '.join(sorted({*known.read.values()}))})"
+            )
         return mirrors
 
     async def _read_on(self, bundle: Bundle, tail: Tail) -> tuple[ClusterState, list[bytes]]:

@@ -1,6 +1,8 @@
 """Only the operator changes how many places a reply waits for, and an erasure outlasts one place that goes back."""
 
 import asyncio
+import contextlib
+from pathlib import Path
 from unittest.mock import patch
 
 import pytest
@@ -8,6 +10,8 @@ import pytest
 from efface.base.config.settings import ConfigError
 from efface.base.tasks import attempt
 from efface.bundle.recovery_log.gate import GATE
+from efface.bundle.recovery_records import manifest_of
+from efface.cli.restore import Stop, _check
 from efface.cluster.control.mirrors import Mirrors
 from efface.cluster.recording.needs import Barrier
 from efface.snapshots.restore import restoration
@@ -15,7 +19,7 @@ from tests.simulation.archive import SlowStore
 from tests.simulation.bundle.test_mirrors import BUCKET, FOLDER, joined, problems, require_nothing_undone, work_on
 from tests.simulation.mirror_faults import place_away, unsettled
 from tests.simulation.plain import record
-from tests.simulation.restoring import destroy
+from tests.simulation.restoring import at_once, destroy
 from tests.simulation.scripted import PATIENCE_S, reach, simulated, within
 from tests.simulation.writes.test_following import deletion
 
@@ -138,6 +142,27 @@ def test_a_mirror_that_has_joined_again_has_all_of_the_control_log_that_its_read
     joined_again, joining = (Mirrors({mark: FOLDER}, both, False, write_sets=sets) for mark in ("12-new", "3-old"))
     assert joined_again.suffice_for_control_log(["12-new"]) and not joined_again.suffice(["12-new"])
     assert not joined_again.suffice_for_control_log(["3-old"]) and not joining.suffice_for_control_log(["12-new"])
+
+
+@pytest.mark.parametrize("lack", ["nothing", "the mirror", "a recovery manifest"])
+@simulated(bundle_mirrors=FOLDER)
+async def test_the_check_of_a_restore_fails_if_the_restore_would_need_the_word(shop, lack):
+    world, settings = shop.world, shop.world.config.settings
+    await joined(shop)
+    await shop.snapshot()
+    await shop.store(deletion("r0"))
+    await asyncio.sleep(70)
+    destroy(world)
+    if lack == "a recovery manifest":
+        del shop.bundle.objects[manifest_of(0)]
+    places, mirrors = (settings.snapshot_dir, settings.bundle_path), [FOLDER] * (lack != "the mirror")
+
+    def open_store(place):
+        return next(store for its, store in world.stores.items() if Path(its).name == Path(place).name)
+
+    failure = contextlib.nullcontext() if lack == "nothing" else pytest.raises(Stop, match="needs --trust-backup")
+    with patch.object(restoration, "open_store", open_store), at_once(), failure:
+        await _check(restoration.Source(*places, world.recovery_key, None, mirrors=mirrors))
 
 
 def test_readers_need_a_mirror_of_each_set_that_writers_may_have_used():

@@ -3,13 +3,42 @@
 import asyncio
 from unittest.mock import patch
 
-from efface.bundle.recovery_records import manifest_of
+import pytest
+
+from efface.bundle.recovery_records import items_key, manifest_of, recovery_segment_of
 from efface.bundle.stores.objects import ArchiveError
+from efface.shard.recovery.read_back import READ_BACK_S
+from efface.shard.recovery.upkeep import TIDY_S
 from efface.snapshots.archive import Archive
 from efface.snapshots.bundle import HEAD
+from tests.set_up import need
 from tests.simulation.bundle.test_mirrors import problems
+from tests.simulation.bundle.test_recovery_records import checkpoint
+from tests.simulation.bundle.test_signed_recovery_manifests import fill_a_recovery_segment, manifest_in
+from tests.simulation.bundle.test_write_backups import begin
 from tests.simulation.plain import record
 from tests.simulation.scripted import reach, simulated, within
+from tests.simulation.writes.test_following import deletion
+
+
+@pytest.mark.parametrize("age_s", [0, 3 * READ_BACK_S])
+@pytest.mark.parametrize("what", ["items", "summaries", "recovery segments"])
+@simulated(nodes=7, evict_after_s=5.0)
+async def test_what_rots_in_the_bundle_is_made_again_before_a_lost_shard_needs_it(shop, what, age_s):
+    await begin(shop)
+    await shop.store(record("late", "text"), deletion("early"))
+    await fill_a_recovery_segment(shop)
+    await checkpoint(shop)
+    await asyncio.sleep(age_s)
+    backups, segments = (manifest := manifest_in(shop)).write_backups, manifest.recovery_segments
+    keys = {"items": list(map(items_key, backups)), "summaries": backups, "recovery segments": segments}[what]
+    need(keys, what)
+    for name in (recovery_segment_of(0, key) for key in keys):
+        shop.bundle.objects[name] = bytes(len(shop.bundle.objects[name]))
+    await asyncio.sleep(2 * TIDY_S)
+    shop.lose(*shop.shards[0].holders)
+    assert await within(60, lambda: shop.once("get_record", id="late"))
+    assert not await shop.text("early")
 
 
 @simulated()

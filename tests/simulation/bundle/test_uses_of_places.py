@@ -6,6 +6,7 @@ import pytest
 
 from efface.api import schemas as s
 from efface.base.config.settings import ConfigError
+from efface.bundle.recovery_log import gate
 from efface.bundle.tail import Bundle
 from efface.snapshots.restore.drill import require_vacant
 from tests.simulation.archive import SlowStore
@@ -45,6 +46,19 @@ async def test_the_first_snapshot_is_not_put_into_a_mirror(shop):
         return "is a mirror" in " ".join((await shop.ask("cluster")).warnings)
 
     assert await within(60, is_refused) and not shop.world.etcd.state.snapshots.marker
+
+
+@simulated(bundle_mirrors=FOLDER)
+async def test_snapshots_that_an_earlier_release_has_put_into_a_mirror_leave_its_gate_alone(shop):
+    await joined(shop)
+    await shop.snapshot()
+    mirror = shop.world.stores[FOLDER]
+    before = shop.world.etcd.state.bundle.mirrors.written
+    mirror.objects.update({name: data for name, data in shop.archive.objects.items() if gate.FOLDER not in name})
+    shop.archive.objects = mirror.objects
+    await shop.erase("p0")
+    await asyncio.sleep(40)
+    assert shop.world.etcd.state.bundle.mirrors.written == before and not unsettled(shop.world)
 
 
 @simulated()

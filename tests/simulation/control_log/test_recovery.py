@@ -20,6 +20,7 @@ from efface.base.tasks import attempt, insist
 from efface.bundle import backups, succession
 from efface.bundle.tail import TAIL, Bundle
 from efface.cluster.control import commands as c
+from efface.cluster.recording.needs import Barrier
 from efface.cluster.recovery import SECEDED, Recover
 from tests.fakes.control_store import MemoryControlStore
 from tests.simulation import inspection
@@ -452,6 +453,20 @@ async def test_a_recovery_needs_the_mirror_and_keeps_what_the_voters_acknowledge
     assert any(
         isinstance(each, c.Erase) and each.digests == digest_of(world, doomed) for each in before_recovery(world)
     )
+
+
+@scenario(**SHAPE, bundle_mirrors="/mirror")
+async def test_a_recovery_takes_a_mirror_that_was_emptied_and_has_just_joined_again(clients):
+    world, (kept, _) = clients.world, await history(clients)
+    await world.until(lambda: unsettled(world), 120)
+    with patch.object(Barrier, "is_passed", return_value=False):
+        world.stores["/mirror"].objects.clear()
+        await asyncio.sleep(15)
+        assert len(world.etcd.state.bundle.mirrors.read) == 2
+        with without_bundle(world, OLD_SIDE), Faults(clients).cut(apart(OLD_SIDE)):
+            await recover(clients)
+    await world.until(lambda: unwhole(world) or unsettled(world), 240)
+    assert await clients.get_record(kept)
 
 
 def digest_of(world, record):

@@ -26,6 +26,7 @@ from efface.cluster.recording.rounds import STALL_S
 from efface.cluster.recording.writer import Outcome
 
 SECOND_PLACE_S = 0.5  # for which a reply waits for a second place, beside one mirror
+HUNG_PLACE_S = 0.1  # the same once that wait has run out, until a run has reached two places again
 
 
 class _Recording(NamedTuple):
@@ -47,7 +48,7 @@ class Holding:
         self._recorded = self.noted = 0
         self._latest: _Recording | None = None
         self._turns = defaultdict[Place, asyncio.Lock](asyncio.Lock)
-        self._has_second_place = True  # as of the last run that has shown it
+        self._patience_s = SECOND_PLACE_S
         env.net.handle(calls.AppendToBundle, self.append)
 
     @property
@@ -115,10 +116,14 @@ class Holding:
 
     async def _await_second_place(self, twice: Outcome) -> Unavailable | None:
         """It never fails, since one mirror must carry the cluster while the bundle and the snapshots are both away."""
-        twice.add_done_callback(lambda _: setattr(self, "_has_second_place", not twice.result()))
-        if self._has_second_place:
-            await asyncio.wait([twice], timeout=SECOND_PLACE_S)
-            self._has_second_place = twice.done() and not twice.result()
+
+        def note_success(_: Outcome) -> None:
+            self._patience_s = self._patience_s if twice.result() else SECOND_PLACE_S
+
+        twice.add_done_callback(note_success)
+        await asyncio.wait([twice], timeout=self._patience_s)
+        if not twice.done():
+            self._patience_s = HUNG_PLACE_S
         return None
 
     async def _shut_out_forks(self, position: int, link: bytes) -> None:

@@ -34,8 +34,8 @@ SHORT_LOOK_S = 0.3  # for another node's call, which must not fail for a bundle 
 NOTES_S, NOTES_AT_ONCE = 1.0, 8
 LOOK_S = 60.0
 CANNOT_TELL = (
-    "this node reaches neither a majority of the control nodes nor the recovery bundle, so it cannot tell whether the"
-    " token has been revoked. Ask another node, or read this one's log"
+    "this node reaches neither a majority of the control nodes nor the recovery bundle with the mirrors that it"
+    " needs, so it cannot tell whether the token has been revoked. Ask another node, or read this one's log"
 )
 
 
@@ -127,7 +127,8 @@ class Revocations:
             async with asyncio.timeout(LOOK_S):
                 first = Bundle.of(self._env.config, self._open_store(self._env.settings.bundle_path))
                 bundle, tail = await follow_moves(first, self._open_store, only_reads=True)
-                if tail is None or tail.origin != known.origin or tail.is_incoming:
+                may_have_missed_sharing = not known.shared and self._log.state.position > 0  # as after a power cut
+                if tail is None or tail.is_incoming or (tail.origin != known.origin and not may_have_missed_sharing):
                     return not known.shared
                 seen = tail.position
                 while True:  # the tail names a mirror before anything is written to it
@@ -143,7 +144,7 @@ class Revocations:
         except (ArchiveError, TimeoutError):
             return not known.shared
         self._home_read_at_s = began_s if tail.position >= noted else self._home_read_at_s
-        return tail.position >= noted if mirrors.suffice(found) else not known.shared
+        return tail.position >= noted and mirrors.suffice(found)
 
     def _mirrors(self) -> Mirrors:
         """With the changes that this node has missed. One that seems void may follow a claim or a fork."""

@@ -69,6 +69,8 @@ class Place:
             known = self._state.bundle
             if seen.gate and seen.gate.origin == known.origin and seen.gate.generation > known.generation:
                 raise ArchiveError(f"another cluster has taken over {self.bundle.store.place}")
+            if seen.gate and seen.gate.mirror in known.mirrors.read.keys() - {self.mirror}:
+                raise ArchiveError(f"{self.bundle.store.place} holds a mirror of the recovery log")
             await self._require_in_force(seen)
             if not await self.counts(seen.gate):
                 gate = Gate(known.origin, known.generation, True, self._state.position, (0, b""), gates.new_epoch())

@@ -91,6 +91,7 @@ class ManifestWriter:
         self._counted: tuple[int, str | None] = 0, None  # with its tag
         self._writes, self.is_claimed = 0, False
         self._writings: list[Writing] = []
+        self.damaged: set[bytes] = set()  # of the objects that it lists (read_back.py). They count as gone
         self._turn, self._key_turn = asyncio.Lock(), asyncio.Lock()
 
     async def peek(self, shard: int) -> RecoveryManifest:
@@ -273,6 +274,7 @@ class ManifestWriter:
             async with self._turn:
                 await self._store(unchanged)
         before, names = self.held.keys, set(await self.access.names(self._shard))
+        names -= {recovery_segment_of(self._shard, key) for key in self.damaged & before}
         if self.held.index in before and recovery_segment_of(self._shard, self.held.index) not in names:
             async with self._turn:
                 self._index = Index()

@@ -13,6 +13,7 @@ from efface.engine.heads import DELETED, keys_in
 from efface.engine.slice import Slice
 from efface.shard.jobs.watermarks import watermark_of
 from efface.shard.recovery.items import recovery_records_of
+from efface.shard.recovery.read_back import READ_BACK_S, ReadBack
 from efface.shard.replication.primary import Primary
 from efface.shard.restore_subjects import keys_in_steps
 from efface.shard.writes.artifact_subjects import naming_again
@@ -49,11 +50,18 @@ async def keep_recovery_records(primary: Primary) -> None:
         await insist(partial(_settle_earlier_terms, primary), RETRY_S)
         await every(TIDY_S, tidy, primary.recovery_records.untidy)
 
+    reading = ReadBack(primary.replica.number, primary.recovery_records.manifest_writer)
+
+    async def read_back() -> None:
+        if await reading.find_damage():
+            primary.recovery_records.untidy.notify()
+
     await keep_up(
         primary.env,
         saving_facts=primary.recovery_records.run,
         checkpointing_facts=checkpoints.run,
         tidying_facts=settle_and_tidy,
+        reading_back=lambda: every(READ_BACK_S, read_back),
         measuring_bundle=lambda: primary.recovery_records.write_backups.watch_room(ROOM_S),
         moving_facts=lambda: every(0.0, follow_bundle),
     )

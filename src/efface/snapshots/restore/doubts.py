@@ -14,6 +14,7 @@ ASK = (
     f"Only if the old nodes are stopped for good, and you will place any legal hold that is missing again and then"
     f" repeat any such erasure, add {WORD}. Later certificates then say that they rest on your word"
 )
+_FORGETS = "so the last erasures and deletions may be forgotten"
 
 
 def overlooked(remains: Remains, known: Iterable[Abandonment]) -> list[Abandonment]:
@@ -48,24 +49,29 @@ async def of_bundle(remains: Remains, is_destroyed: bool) -> str:
 
 
 def of_recovery_log(remains: Remains) -> str:
+    return of_mirrors(remains) or of_damaged_log(remains)
+
+
+def of_mirrors(remains: Remains) -> str:
     """A mirror at another path may be a copy, and a claim of that shuts nobody out."""
-    known, harm = remains.state.bundle.mirrors, "so the last erasures and deletions may be forgotten"
-    given = [
-        gate.mirror for mirror, gate in remains.mirrors.items() if known.read.get(gate.mirror) == mirror.store.place
-    ]
-    if not known.suffice(given):
-        lacking = " and ".join(sorted({place for mark, place in known.read.items() if mark not in given}))
-        return (
-            f"the cluster also wrote to a mirror, which is not given as it left it, {harm}, and the old nodes may go on"
-            f" there. Give {lacking} with --mirror"
-        )
+    known, places = remains.state.bundle.mirrors, {mirror.store.place: gate for mirror, gate in remains.mirrors.items()}
+    given = [gate.mirror for place, gate in places.items() if known.read.get(gate.mirror) == place]
+    if known.suffice(given):
+        return ""
+    lacking = {place for mark, place in known.read.items() if mark not in given}
+    absent, emptied = (" and ".join(sorted(some)) for some in (lacking - places.keys(), lacking & places.keys()))
+    cure = f"Give {absent} with --mirror" if absent else f"{emptied} was emptied or replaced shortly before the loss"
+    return (
+        f"the cluster also wrote to a mirror, which is not given as it left it, {_FORGETS}, and the old nodes may go on"
+        f" there. {cure}"
+    )
+
+
+def of_damaged_log(remains: Remains) -> str:
     if remains.missed_links:
-        return (
-            f"{remains.site.content.place} shows that the bundle or its mirror has gone back to an older copy, {harm}"
-        )
-    if not remains.recorded.is_whole and (known.read or not remains.state.snapshots.marker):  # else the note has them
-        return f"a part of the recovery log is damaged, {harm}"
-    return ""
+        return f"{remains.site.content.place} shows that the bundle or its mirror has gone back, {_FORGETS}"
+    has_notes = remains.state.snapshots.marker and not remains.state.bundle.mirrors.read  # which have every entry too
+    return "" if remains.recorded.is_whole or has_notes else f"a part of the recovery log is damaged, {_FORGETS}"
 
 
 def of_release(remains: Remains) -> str:

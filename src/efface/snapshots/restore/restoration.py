@@ -190,10 +190,16 @@ async def doubt_of(source: Source, found: Survey) -> str:
     return (
         doubts.of_abandonment(remains, source.abandonments)
         or await doubts.of_bundle(remains, is_destroyed and not (remains.tail and remains.tail.home))
-        or doubts.of_recovery_log(remains)
+        or doubts.of_mirrors(remains)
+        or await damage_in(found)
         or doubts.of_release(remains)
-        or await doubt_of_recovery_records(remains, found.folders.copies if found.folders else None)
     )
+
+
+async def damage_in(found: Survey) -> str:
+    """Of the bundle and its mirrors, be they the originals or copies."""
+    copies = found.folders.copies if found.folders else None
+    return doubts.of_damaged_log(found.remains) or await doubt_of_recovery_records(found.remains, copies)
 
 
 def caveat_of(found: Survey) -> str:
