@@ -171,8 +171,10 @@ class RecoverySegments:
 
     # Erasing
 
-    def screened(self, recovery_records: RecoveryRecords) -> RecoveryRecords:
-        return recovery_records_in(self._screened(_rows_of(recovery_records))[0])
+    async def screened(self, recovery_records: RecoveryRecords) -> RecoveryRecords:
+        pairs = ((tenant, recovery_record) for tenant, some in recovery_records.items() for recovery_record in some)
+        parts = paced_by(pairs, sorting.SEGMENT_RECORDS, _count_of)
+        return united(*[recovery_records_in(await self._purged(rows_of(part))) async for part in parts])
 
     def _screened(self, rows: Rows) -> tuple[Rows, int]:
         """An erased record's recovery record stays, with no subjects, since the log may not have its key yet.
@@ -221,7 +223,7 @@ class RecoverySegments:
                 await self._manifest_writer.change(unchanged)
 
     async def _purged(self, rows: Rows) -> Rows:
-        """As `screened`, once no restore can take those erasures back. The same object if nothing has changed."""
+        """As `_screened`, once no restore can take those erasures back. The same object if nothing has changed."""
         kept, position = self._screened(rows)
         await self._replica.follower.bundled(position)
         return kept

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from efface.base.digests import united
 from efface.base.items import Head, Item, Kind, placeholder_outline, record_detail
-from efface.base.tasks import paced
+from efface.base.tasks import paced, together
 from efface.bundle.recovery_records import Commit, Did, RecoveryRecord
 from efface.cluster.control.reloads import needs_proof
 from efface.engine.door import artifact_stub
@@ -32,6 +32,7 @@ from efface.shard.writes.gained_subjects import forgotten_gains, regain
 from efface.shard.writes.updates import Reviser, body_of, over, with_detail
 
 KEYS_A_STEP = 64
+SHARDS_AT_ONCE = 16  # which share a round of reading the recovery log
 
 _ByItem = dict[tuple[bytes, bool], list[RecoveryRecord]]  # by key, with an artifact's subjects apart
 Lacking = dict[bytes, _ByItem]  # by tenant
@@ -49,7 +50,7 @@ async def replay(primary: Primary) -> None:
     }
     await primary.control.bundled(max((state.tenants[tenant].erased_at for tenant in again), default=0))
     await recovery_segments.add(
-        recovery_segments.screened(again),
+        await recovery_segments.screened(again),
         lambda old: old.with_commit(Commit(reloaded_at=recovery_segments.reloaded_at)),
     )
     gains = await forgotten_gains(primary)
@@ -132,7 +133,8 @@ async def _lacking(primary: Primary) -> Lacking:
     """
     number, lacking = primary.replica.number, defaultdict[bytes, _ByItem](dict)
     tenants = {key: tenant for key, tenant in primary.state.tenants.items() if number in tenant.shards}
-    for shard in sorted({shard for tenant in tenants.values() if not tenant.gone for shard in tenant.shards}):
+
+    async def read(shard: int) -> None:
         async for segment in primary.recovery_records.recovery_segments.all_of(shard):
             for key in (key for key in segment if key in tenants and not tenants[key].gone):
                 is_lacking = partial(_is_lacking, primary.replica, key, is_own=shard == number)
@@ -140,6 +142,10 @@ async def _lacking(primary: Primary) -> Lacking:
                     item = recovery_record.key, recovery_record.did is Did.NAME_SUBJECTS
                     lacking[key][item] = _decisive([*lacking[key].get(item, ()), recovery_record])
             await asyncio.sleep(0)
+
+    shards = {shard for tenant in tenants.values() if not tenant.gone for shard in tenant.shards}
+    async for some in paced(sorted(shards), SHARDS_AT_ONCE):
+        await together(*map(read, some))
     return lacking
 
 
