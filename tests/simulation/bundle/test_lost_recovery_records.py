@@ -27,7 +27,7 @@ from tests.simulation.bundle.test_recovery_records import (
 )
 from tests.simulation.bundle.test_replaced_clusters import snapshots_away
 from tests.simulation.bundle.test_signed_recovery_manifests import manifest_in
-from tests.simulation.bundling import Backup
+from tests.simulation.bundling import Backup, bundled_log
 from tests.simulation.erasure.test_markers import KEEP_S, forgotten
 from tests.simulation.folders import but, only, refusal_of, restore_folders
 from tests.simulation.mirror_faults import place_away, unsettled
@@ -211,6 +211,11 @@ async def test_only_earlier_folders_need_a_word_for_a_term_that_began_without_th
         machine.start()
         await reach("the gap to be filled", lambda: manifest_in(shop).lacks_forgotten)
     await world.until(lambda: unsettled(world), 2 * PATIENCE_S)
+
+    async def knows_of_new_mirror():
+        return len(await bundled_log(world)) >= world.etcd.state.bundle.mirrors.changed_at
+
+    await reach("the bundle to know that the old mirror is gone", knows_of_new_mirror)
     later, node = Backup(world), shop.shards[0].primary
     if folders == "earlier":
         assert "has lost facts" in await refusal_of(shop, earlier)
