@@ -146,3 +146,18 @@ async def test_a_node_that_starts_reads_only_the_segments_that_the_tail_lacks(sh
 async def test_the_earlier_release_can_find_each_segment(shop):
     await lengthen_log(shop, erases=True)
     assert all(name.count("-") == 2 for name in segments.own(shop.bundle.objects))
+
+
+@simulated(**IN_BUCKET)
+async def test_no_store_process_writes_segments_of_its_own_to_a_bucket_that_is_late_for_all(shop):
+    await lengthen_log(shop)
+    writers, swap = set(), shop.bundle.swap
+
+    def watched_swap(name, *arguments):
+        if segments.own([name]):
+            writers.add(current().name.split("/")[1])
+        return swap(name, *arguments)
+
+    shop.bundle.swap, shop.world.bucket_capacity.latency_s = watched_swap, 1.5
+    await attempt_all(shop.other(f"t{number}").is_stored(record("later", "text")) for number in range(SHARDS))
+    assert writers == {"log"}
