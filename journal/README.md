@@ -108,6 +108,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Searches at low rates](low-rates.md)
 - [Prepared searches, and what else a search costs](prepared-searches.md)
 - [One queue for searches](search-queue.md)
+- [Serving searches in overload](overload.md)
 - [The search stream](search-stream.md)
 - [Where a search's CPU goes](search-budget.md)
 - [Why searches failed at full size, and why they cost more there](search-balance.md)

@@ -26,12 +26,18 @@ class Crowd:
         self.cost_s, self.neighbours_cost_s, self._is_plain = cost_s, cost_s, is_plain
         self.now_s, self.served, self.refused, self.longest_turn_s, self.calls = 0.0, [], [], 0.0, 0
         self._queue = FairQueue(
-            self._do, lambda work: self._end(work, self.refused), lambda: self.now_s, lambda: self.has_help
+            self._do,
+            lambda work: self._end(work, self.refused),
+            lambda: self.now_s,
+            lambda: self.now_s - self.preempted_s,
+            lambda: self.has_help,
         )
+        self.preempted_s = self.preemption_s = 0.0  # in all, and in each call
         self.has_help, self.busy_s = False, self._queue.busy_s
 
     def _do(self, work):
         self.calls += 1
+        self.now_s, self.preempted_s = self.now_s + self.preemption_s, self.preempted_s + self.preemption_s
         self.now_s += sum(self.cost_s if each.key != b"neighbour" else self.neighbours_cost_s for each in work)
         self._end(work, self.served)
 
@@ -141,6 +147,23 @@ async def test_a_burst_of_searches_that_prove_dear_holds_the_loop_for_only_one_s
     crowd = Crowd(0.001)
     await crowd.offer([0.0] * 200)
     assert crowd.longest_turn_s < 0.01
+
+
+async def test_waiting_for_a_core_does_not_break_batches_up():
+    crowd = Crowd(0.00004, busy_tenants=100)
+    await crowd.offer([0.0] * 1000)
+    crowd.calls, crowd.preemption_s = 0, 0.01
+    await crowd.offer([1.0] * 10 * WIDEST_BATCH)
+    assert crowd.calls <= 11 and not crowd.refused
+
+
+async def test_a_process_that_shares_its_core_keeps_enough_late_work_to_stay_busy():
+    crowd = Crowd(0.00004, busy_tenants=10)
+    await crowd.offer([n * 0.00002 for n in range(50_000)])
+    assert (refused := len(crowd.refused))
+    crowd.preemption_s = 0.03
+    await crowd.offer([crowd.now_s] * 3 * WIDEST_BATCH)
+    assert len(crowd.refused) == refused
 
 
 async def test_after_a_stall_a_lot_that_fits_one_slice_is_still_one_batch():

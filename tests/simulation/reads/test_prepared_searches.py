@@ -2,13 +2,15 @@
 
 import asyncio
 import itertools
+from collections import Counter
 
 import numpy as np
 import pytest
 
 from efface.api import schemas as s
-from efface.base.errors import Refused
+from efface.base.errors import Overloaded, Refused
 from efface.engine.index.reader import IndexReader
+from efface.engine.search import LocalIndex
 from efface.gate.gate import Gate, Verdict
 from efface.server.fair_queue import WIDEST_BATCH
 from efface.server.http.router import Match
@@ -100,6 +102,68 @@ async def test_a_crowd_takes_turns_by_tenant(shop, monkeypatch):
     monkeypatch.setattr(IndexReader, "_ask", slowly)
     await asyncio.gather(*map(note, [shop] * 400 + [small]))
     assert order.index("small") < 200
+
+
+def cost_by_depth(shop, monkeypatch, costs_s):
+    """A search for so many hits takes so long in the index."""
+    ask, search_prepared = IndexReader._ask, LocalIndex.search_prepared
+
+    def prepared_slowly(index, at, usable, searches, vectors):
+        shop.world.loop.now_s += sum(costs_s[each.query.k] for each in searches) - len(searches) * costs_s[10]
+        return search_prepared(index, at, usable, searches, vectors)
+
+    def slowly(reader, requests, count, *more):
+        shop.world.loop.now_s += count * costs_s[10]
+        return ask(reader, requests, count, *more)
+
+    monkeypatch.setattr(IndexReader, "_ask", slowly)
+    monkeypatch.setattr(LocalIndex, "search_prepared", prepared_slowly)
+
+
+@simulated()
+async def test_in_a_backlog_searches_stay_prepared_and_in_batches_and_right(shop, monkeypatch):
+    await fill(shop)
+    await fill(other := shop.other("other"))
+    shop, other, calls, ask = await prepare(shop), await prepare(other), [], IndexReader._ask
+    await other.erase("p1")
+    await prepare(other)
+    monkeypatch.setattr(IndexReader, "_ask", lambda *given: calls.append(given[2]) or ask(*given))
+    cost_by_depth(shop, monkeypatch, {10: 50e-6})
+    before, asked = prepared_count(shop), [(tenant, n % 40) for n in range(400) for tenant in (shop, other)]
+    found = await asyncio.gather(*itertools.starmap(nearest, asked))
+    assert [each == f"r{n}" for each, (_, n) in zip(found, asked, strict=True)] == [
+        each != (other, 1) for each in asked
+    ]
+    assert prepared_count(shop) - before == len(asked) and len(calls) < len(asked) / 20
+
+
+@pytest.mark.parametrize("flood", ["cheap", "dear"])
+@simulated()
+async def test_an_overload_starves_no_tenant_that_asks_for_less_than_its_share(shop, monkeypatch, flood):
+    """One tenant asks for 1.4 times what the process can do, and the other for a tenth."""
+    await fill(shop)
+    await fill(other := shop.other("other"))
+    shops, costs_s = {"cheap": await prepare(shop), "dear": await prepare(other, k=11)}, {10: 200e-6, 11: 2000e-6}
+    cost_by_depth(shop, monkeypatch, costs_s)
+    loop, served, refused, searches = shop.world.loop, Counter(), Counter(), []
+
+    async def search(name, k):
+        try:
+            assert await nearest(shops[name], 3, k=k) == "r3"
+            served[name] += 1
+        except Overloaded:
+            refused[name] += 1
+
+    began_s, offered_s, before = loop.now_s, Counter(), prepared_count(shop)
+    while (passed_s := loop.now_s - began_s) < 1:
+        for name, k in ("cheap", 10), ("dear", 11):
+            while offered_s[name] < passed_s * (1.4 if name == flood else 0.1):
+                offered_s[name] += costs_s[k]
+                searches.append(asyncio.create_task(search(name, k)))
+        await asyncio.sleep(0.001)
+    await asyncio.gather(*searches)
+    assert list(refused) == [flood] and len(served) == 2
+    assert prepared_count(shop) - before == served.total()  # so none cost more than it does when calm
 
 
 @simulated()
