@@ -40,6 +40,17 @@ async def with_a_parent_set_aside(plain, parent):
     raise AssertionError("the roll-up is never offered")
 
 
+async def with_a_note_to_embed(plain):
+    """Returns the version of one that waits for its first vector, since its build gave only text."""
+    await plain.store(s.Artifact(NOTE.id, "note", NOTE.parents, "note"))
+    while not (builds := await plain.lease("note")):
+        for job in await plain.lease("embed"):
+            await plain.complete(job)
+        await asyncio.sleep(0.25)
+    await plain.ask("complete_jobs", s.CompleteJobs([s.JobResult(builds[0].token, [s.JobOutput(NOTE.text)])]))
+    return (await plain.ask("get_artifact", id=NOTE.id)).version
+
+
 async def retry(plain, _):
     await plain.ask("retry_jobs", s.RetryJobs())
 
@@ -84,8 +95,7 @@ def test_a_roll_up_waits_for_a_first_vector_that_is_taken_back_though_no_worker_
         await plain.store(
             record("r", "text"), record("other", "hard" if parent == "record" else "easy", embedded=False)
         )
-        [version] = await plain.store(NOTE)
-        await plain.reembed()  # which queues its embedding
+        version = await with_a_note_to_embed(plain)
         above = s.Parent(record="other") if parent == "record" else s.Parent(artifact=NOTE.id, version=version)
         await plain.store(summary("top", [], None, above))
         while len(await plain.set_aside()) < (2 if parent == "record" else 1) or not await plain.text("top"):
@@ -122,9 +132,7 @@ def test_a_roll_up_with_no_text_follows_a_parent_that_reembed_takes_back(parent,
         await shop.store(record("r", "hard" if parent == "record" else "easy", embedded=False))
         above = s.Parent(record="r")
         if parent == "artifact":
-            await shop.store(NOTE)
-            above = s.Parent(artifact=NOTE.id, version=1)
-            await shop.reembed()  # which queues its embedding
+            above = s.Parent(artifact=NOTE.id, version=await with_a_note_to_embed(shop))
         await shop.serve(refuses="hard")
         assert await shop.set_aside() == {above.record or above.artifact}
         await shop.store(summary("worded", [], None, above))
