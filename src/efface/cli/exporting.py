@@ -28,10 +28,13 @@ class _Annotated(StoredRecord):
     language: str | UnsetType = UNSET  # its tenant's, which an import gives to a new one
     impersonal: bool | UnsetType = UNSET
     has_aliases: bool | UnsetType = UNSET  # its tenant has, and no call reads them back
+    model: str | UnsetType = UNSET  # that made its vectors
 
 
-def _as_exported(record: StoredRecord, info: TenantInfo | None) -> StoredRecord:
-    of_tenant = {"language": info.language, "has_aliases": info.has_aliases} if info else {}
+def _as_exported(record: StoredRecord, info: TenantInfo | None, vectors: bool) -> StoredRecord:
+    of_tenant = (
+        {"language": info.language, "has_aliases": info.has_aliases, "model": vectors and info.model} if info else {}
+    )
     notes: dict[str, Any] = {key: its for key, its in {**of_tenant, "impersonal": not record.subjects}.items() if its}
     return _Annotated(**asdict(record), **notes) if notes else record
 
@@ -90,7 +93,7 @@ def export(client: Client, tenant: str, subject: str | None, narrowing: Filter |
     count, info = 0, client.get_tenant(tenant)
     with running_count("Exported") as show:
         for records in pages(client, tenant, narrowing, vectors):
-            _write([_as_exported(record, info) for record in records])
+            _write([_as_exported(record, info, vectors) for record in records])
             count += len(records)
             if not sys.stdout.isatty():
                 show(count)

@@ -68,7 +68,7 @@ def _pairs(_: click.Context, __: click.Parameter, given: tuple[str, ...]) -> tup
 @click.option("--meta-column", multiple=True, help="A value to filter by. Repeatable.")
 @click.option("--text-meta-column", multiple=True, help="The same, but text even if it looks like numbers. Repeatable.")
 @click.option("--vector-column", help="The text's vector, as a JSON list or base64. The text is then not cut.")
-@click.option("--model", type=ID, help="The model that made the vectors, if the tenant's has a name.")
+@click.option("--model", type=ID, help="The name of the model that made the vectors.  [default: an export's own]")
 @click.option(
     "--revision-column",
     help="The source's order, as a number or a time; '' for none.  [default: revision, if there is one]",
@@ -211,8 +211,15 @@ def import_file(
             survey = Survey(read(file, first := dataclasses.replace(layout, notes=Notes())))
             if first.notes.has_aliases and not without_aliases:
                 _require_aliases(client, tenant)
+            if len(first.notes.models) > 1:
+                problem = "the file holds the vectors of several models, which no search can compare"
+                raise Stop(Exit.BAD_INPUT, problem, "Import each model's export into its own tenant.")
+            is_exports_own = not model and (model := min(first.notes.models, default="") or None)
+            if is_exports_own and _dim(client, tenant, model) != _dim(client, tenant, None):  # it is the next model
+                survey = Survey(read(file, dataclasses.replace(layout, notes=Notes())))
             if survey.counts:
                 _set_language(client, tenant, language, first.notes.language, dry_run)
+                model = _set_model(client, tenant, model, dry_run)
             batches = in_batches(histories(read(file, layout), survey), tally)
             with progress_bar("Checking" if dry_run else "Importing", file.buffer.tell()) as advance:
                 upload(
@@ -247,6 +254,17 @@ def _set_language(client: Client, tenant: str, asked: str | None, exported: str 
         raise Stop(Exit.FAILED, f"{problem}; leave --language out, or first change it with a PUT of the tenant")
     if not dry_run and (asked or (exported and info is None)):
         client.put_tenant(tenant, language=asked or exported)
+
+
+def _set_model(client: Client, tenant: str, model: str | None, dry_run: bool) -> str | None:
+    """Names the model of a tenant that has never had a vector. Returns the name that the writes are to give."""
+    if not model or ((info := client.get_tenant(tenant)) and (info.dim or info.model or info.next_model)):
+        return model
+    if dry_run:
+        return None
+    client.put_tenant(tenant)
+    client.reembed(tenant, model=model)
+    return model
 
 
 def _show(notes: Notes) -> None:

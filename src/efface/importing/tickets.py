@@ -44,6 +44,7 @@ class _Exported(Record):
     version: int | None = None  # which means nothing to another tenant
     language: str | None = None  # of the tenant that it comes from
     has_aliases: bool = False  # likewise
+    model: str | None = None  # that made its vectors
 
 
 @dataclass
@@ -54,6 +55,7 @@ class Notes:
     of_columns: list[str] = field(default_factory=list)
     language: str | None = None  # that an export names
     has_aliases: bool = False  # the exported tenant has
+    models: set[str] = field(default_factory=set)  # of an export's vectors; "" for one with no name
 
 
 @dataclass(frozen=True)
@@ -250,9 +252,11 @@ def read_records(lines: Iterable[str], layout: Layout) -> Iterator[Parsed]:
     def parse(line: str) -> Record:
         exported = decode(line)
         exported.redact |= layout.redacts_all
-        *fields, version, language, has_aliases = msgspec.structs.astuple(exported)
+        *fields, version, language, has_aliases, model = msgspec.structs.astuple(exported)
         record, layout.notes.language = Record(*fields), layout.notes.language or language
         layout.notes.has_aliases |= has_aliases
+        if model or (version is not None and any(chunk.vector for chunk in record.chunks or ())):
+            layout.notes.models.add(model or "")
         _refuse_repeats(line)
         if version is None:  # an export's ids are those that a cluster has held, whatever they look like
             ids.check([record.id], layout.literal_ids)
