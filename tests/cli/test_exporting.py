@@ -4,10 +4,12 @@ import json
 import time
 import uuid
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from click.testing import CliRunner
 
+from efface.cli import jobs
 from efface.cli.exits import Exit
 from efface.cli.main import main
 from efface.client import Chunk, Client, Record
@@ -95,6 +97,44 @@ def test_an_export_carries_the_language_to_a_new_tenant(efface, export, client):
     assert len(client.search(copy, "refunds twice").hits) == 2
     for narrowing in ["--match", "all"], ["--meta", 'status:={"$ne": "spam"}']:
         assert [hit["record"] for hit in efface("search", copy, "refunds twice", *narrowing, "--json")["hits"]] == ["1"]
+
+
+def test_an_export_carries_the_models_name_to_a_tenant_with_no_vectors_and_no_other(efface, export, cluster, client):
+    first, copy, by_option, unnamed = (uuid.uuid4().hex for _ in range(4))
+    client.put_records(unnamed, ODD)
+    client.put_tenant(first)
+    client.reembed(first, model="next")
+    client.put_records(first, ODD, model="next")
+    Path("named.jsonl").write_text(export(first))
+    Path("unnamed.jsonl").write_text(export(unnamed))
+    Path("both.jsonl").write_text(export(first) + export(unnamed))
+    efface("import", copy, "named.jsonl", "--dry-run")
+    assert client.get_tenant(copy) is None
+    for _ in range(2):
+        efface("import", copy, "named.jsonl")
+    efface("import", by_option, "unnamed.jsonl", "--model", "next")
+    for tenant in copy, by_option:
+        assert {hit.record for hit in client.search(tenant, vector=[3.0, 4.0], model="next").hits} == {"NULL"}
+    for tenant, file in (unnamed, "named.jsonl"), (copy, "unnamed.jsonl"), (copy, "both.jsonl"):
+        result = CliRunner().invoke(main, ["import", tenant, file, "-c", str(cluster.client_toml)])
+        assert result.exit_code and "model" in result.output
+    assert client.get_tenant(unnamed).model is None
+
+
+def test_reembed_waits_for_text_that_never_had_a_vector(cluster, client, monkeypatch):
+    def write_in_the_tenth_pause(_):
+        pauses.append(sleep(0.2))
+        if len(pauses) == 10:
+            client.put_records(tenant, [Record("r", ["ann"], [Chunk("text", [1.0, 0.0])])], model="next")
+
+    tenant, pauses, sleep = uuid.uuid4().hex, [], time.sleep
+    client.put_tenant(tenant)
+    client.reembed(tenant, model="first")  # which the built-in workers do not serve
+    client.put_records(tenant, [Record("r", ["ann"], [Chunk("text")])])
+    monkeypatch.setattr(jobs, "time", SimpleNamespace(sleep=write_in_the_tenth_pause))
+    arguments = ["reembed", tenant, "--model", "next", "--wait", "--yes", "-c", str(cluster.client_toml)]
+    result = CliRunner().invoke(main, arguments, catch_exceptions=False)
+    assert result.exit_code == 0 and len(pauses) >= 10 and "No worker has asked" in result.output
 
 
 @pytest.mark.parametrize(("option", "code"), [("--vectors", Exit.FAILED), ("--no-vectors", 0)])

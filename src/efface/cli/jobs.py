@@ -6,9 +6,10 @@ import click
 
 from efface.api.limits import DIMENSIONS
 from efface.api.schemas import Backlogs, RecipeBacklog, Reembedding, TenantInfo
+from efface.base.items import EMBED
 from efface.cli.exits import Exit, Stop
 from efface.cli.options import ID, confirm, json_option, with_client, yes_option
-from efface.cli.output import print_json, printable, say, table
+from efface.cli.output import print_json, printable, remark, say, table
 from efface.client import Client
 
 POLL_S = 0.5
@@ -104,7 +105,7 @@ def reembed(
     yes: bool,
     as_json: bool,
 ) -> None:
-    """Change a tenant's embedding model, and queue all of its text to be embedded again.
+    """Change a tenant's embedding model, and queue its text to be embedded again.
 
     Without --keep-serving, the old vectors are dropped at once, and searches by vector are partial until workers have
     made the new ones.
@@ -139,7 +140,22 @@ def reembed(
     else:
         for line in lines:
             say(line)
-    while wait and (info := client.get_tenant(tenant)) and _lacks_vectors(info):
+    if wait:
+        _await_vectors(client, tenant)
+
+
+def _await_vectors(client: Client, tenant: str) -> None:
+    """The cluster waits for text that never had a vector only once a worker has come, which takes it a moment."""
+    was_unserved = is_said = False
+    while True:
+        is_unserved = any(one.recipe == EMBED and one.unserved for one in client.backlogs(tenant).recipes)
+        if not (info := client.get_tenant(tenant)):
+            return
+        if not (_lacks_vectors(info) or (not info.next_model and (is_unserved or was_unserved))):
+            return
+        if is_unserved and not is_said:
+            remark("No worker has asked for the text that waits. Start one, or write the items again with vectors.")
+        was_unserved, is_said = is_unserved, is_said or is_unserved
         time.sleep(POLL_S)
 
 

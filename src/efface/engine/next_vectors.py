@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from efface.base.items import EMBED, Chunk, Item, Kind, record_detail
+from efface.base.items import EMBED, SET_ASIDE, Chunk, Item, Kind, record_detail
 from efface.base.job_states import job_of
 from efface.engine.table import Table
 from efface.engine.waiting import Waiting
@@ -44,17 +44,11 @@ def next_vector(chunk: Chunk) -> bytes | None:
     return None if isinstance(chunk.model, int) else chunk.model.vector or None
 
 
-def with_kept_next(before: Chunk, after: Chunk) -> Chunk:
-    """Of two with one text. If that is empty, only their vectors show whether they stand for the same."""
-    if not (own := before.next) or after.next or not (after.text or only_adds_vectors(before, after)):
-        return after
-    return after.with_next(own.version, own.vector)
-
-
-def only_adds_vectors(before: Chunk, after: Chunk) -> bool:
-    """Whether it has the same text, and replaces no vector."""
-    pairs = (before.vector, after.vector), (next_vector(before), next_vector(after))
-    return before.text == after.text and all(not old or not new or old == new for old, new in pairs)
+def has_only_next_vector(item: Item) -> bool:
+    """Whether it waits for the present model's vector of a chunk that has the next model's."""
+    if not (item.body and item.head.job) or item.head.job.startswith(SET_ASIDE):
+        return False
+    return any(not chunk.vector and next_vector(chunk) for chunk in _wanted(item).values())
 
 
 class NextWork:
@@ -63,12 +57,15 @@ class NextWork:
     def __init__(self, heads: Table) -> None:
         self.waiting, self.done = Waiting(heads), Waiting(heads)
         self.set_aside: dict[bytes, str] = {}  # as in the catalog
+        self.ahead = Waiting(heads)  # those of any of the three that have only the next model's vector of a chunk
 
     def add(self, item: Item) -> bool:
         """Returns whether it waits."""
         if not _wanted(item):
             return False
         head, is_due = replace(item.head, job=EMBED), bool(places_to_embed(item))
+        if has_only_next_vector(item):
+            self.ahead.add(head)
         if is_due:
             self.waiting.add(head)
         elif places_aside(item):
@@ -81,6 +78,7 @@ class NextWork:
         """While the table still has the head that it was added with."""
         self.waiting.discard(key)
         self.done.discard(key)
+        self.ahead.discard(key)
         self.set_aside.pop(key, None)
 
     def left_among(self, keys: Sequence[bytes]) -> list[bytes]:

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from efface.base.items import EMBED, SET_ASIDE, Body, Chunk, Item, Kind, artifact_detail, encode_detail, record_detail
 from efface.base.job_states import Event, Job, State, job_of, with_job
 from efface.cluster.control.model import Tenant
+from efface.engine.next_vectors import next_vector
 
 
 @dataclass
@@ -38,13 +39,13 @@ def renewed(item: Item, tenant: Tenant) -> Item:
 
 
 def _renew(item: Item, body: Body, tenant: Tenant) -> Item:
-    model, chunks = tenant.model_at, [_current(chunk, tenant) for chunk in body.chunks]
+    model, chunks = tenant.model_at, [current_chunk(chunk, tenant) for chunk in body.chunks]
     if all(map(is_, chunks, body.chunks)):
         return item
     pairs = enumerate(zip(body.chunks, chunks, strict=True))
     changed = {at: bool(new.vector) for at, (old, new) in pairs if old.model_at != model or old.vector != new.vector}
     if not changed:
-        return Item(item.head, replace(body, chunks=chunks))
+        return _after_cancel(Item(item.head, replace(body, chunks=chunks)), body.chunks)
     if item.head.kind is Kind.ARTIFACT:
         job = _embedded(job_of(item)) if changed[0] else _artifact_job(item, body, tenant)
         return with_job(Item(item.head, replace(body, chunks=chunks)), job)
@@ -52,7 +53,24 @@ def _renew(item: Item, body: Body, tenant: Tenant) -> Item:
     return Item(replace(item.head, job=recipe), replace(body, chunks=chunks, detail=detail))
 
 
-def _current(chunk: Chunk, tenant: Tenant) -> Chunk:
+def _after_cancel(item: Item, before: list[Chunk]) -> Item:
+    """A chunk that had only the cancelled model's vector has lost one. Its job is queued already."""
+    assert item.body
+    pairs = enumerate(zip(before, item.body.chunks, strict=True))
+    if not (lost := {at for at, (old, new) in pairs if next_vector(old) and not (new.vector or new.next)}):
+        return item
+    if item.head.kind is Kind.ARTIFACT:
+        return with_job(item, job_of(item)._replace(owes_vector=True)) if item.head.job else item
+    detail = record_detail(item.body.detail)
+    detail = replace(detail, outdated=tuple(sorted(lost.union(detail.outdated))))
+    return Item(item.head, replace(item.body, detail=encode_detail(detail)))
+
+
+def _has_any_vector(chunk: Chunk) -> bool:
+    return bool(chunk.vector or next_vector(chunk))
+
+
+def current_chunk(chunk: Chunk, tenant: Tenant) -> Chunk:
     if second := chunk.next:
         if second.version == tenant.promoted and second.vector:
             return Chunk(chunk.text, second.vector, tenant.model_at)
@@ -72,10 +90,11 @@ def _record_job(body: Body, changed: dict[int, bool]) -> tuple[str, bytes]:
     """
     detail, chunks = record_detail(body.detail), body.chunks
     was_aside, earlier = set(detail.set_aside), {at for at, has_vector in changed.items() if not has_vector}
-    textless = {at for at in earlier if not chunks[at].text and (chunks[at].vector or at in was_aside)}
+    textless = {at for at in earlier if not chunks[at].text and (_has_any_vector(chunks[at]) or at in was_aside)}
     aside = was_aside - changed.keys() | textless
     is_due = any(at not in aside and not changed.get(at, chunk.vector) for at, chunk in enumerate(chunks))
-    lost = {at for at in earlier if chunks[at].vector}.union(at for at in detail.outdated if not changed.get(at))
+    lost = {at for at in earlier if _has_any_vector(chunks[at])}
+    lost.update(at for at in detail.outdated if not changed.get(at))
     detail = replace(detail, outdated=tuple(sorted(lost)), set_aside=tuple(sorted(aside)))
     return EMBED if is_due else SET_ASIDE + EMBED if aside else "", encode_detail(detail)
 
@@ -92,7 +111,9 @@ def _artifact_job(item: Item, body: Body, tenant: Tenant) -> Job:
         return job._replace(state=State.BUILD, owes_vector=bool(content.text))
     if not content.text:
         return job._replace(state=State.EMBED_ASIDE)
-    return job._replace(owes_vector=job.owes_vector or bool(content.vector))
+    if job_of(item).state is State.NONE and not _has_any_vector(content):  # it is for searches by words alone
+        return job_of(item)
+    return job._replace(owes_vector=job.owes_vector or _has_any_vector(content))
 
 
 def has_lost_vector(item: Item) -> bool:

@@ -21,7 +21,7 @@ from efface.shard.routing import ask_primary
 
 T = TypeVar("T")
 
-COUNT_S = 2.0
+COUNT_S, POLL_S = 2.0, 0.005
 CONDENSE_BUDGET_S = 3.0
 _CONDENSE_CURSOR = re.compile("([0-9]{1,4})-([0-9]{1,19})")  # shards done in this pass; `flipped_at` when it began
 _LIST_CURSOR = re.compile("[0-9a-f]{64}")
@@ -160,7 +160,7 @@ class Backlog(Describing):
 
     async def finish_reembed(self, tenant: str, request: s.FinishReembed) -> s.TenantInfo:
         key, known = self._known(tenant)
-        version, position = known.next_version, self.state.position
+        version = known.next_version
         _require_newest_model(known, request.model)
         counts = await self._ask_shards(tenant, calls.CountNextVectors) if version else []
         if (
@@ -170,16 +170,26 @@ class Backlog(Describing):
         ):
             problem = f"{left:,} items lack the vectors of `{request.model}`; see `efface jobs list`, or give `force`"
             raise Refused(409, "not_embedded", problem)
-        await self.decide(c.FinishNextModel(key, version, 0 if left else position))
+        await self.decide(c.FinishNextModel(key, version, 0))  # a write may have come since its shard was counted
         if self._known(tenant)[1].model != request.model:
             raise Refused(409, "wrong_model", f"the change to `{request.model}` has just been cancelled")
         await self._follow_new_model(tenant)
+        if version and not left:
+            await self._await_reports(key)
         return await self.get_tenant(tenant)
 
     async def cancel_reembed(self, tenant: str) -> s.TenantInfo:
         key, known = self._known(tenant)
-        await self.decide(c.CancelNextModel(key, known.next_version))
+        await self.decide(c.CancelNextModel(key, version := known.next_version))
+        if version:
+            await self._await_reports(key)
         return await self.get_tenant(tenant)
+
+    async def _await_reports(self, key: bytes) -> None:
+        """So that the caller's next search is `partial` only if vectors are missing."""
+        end_s = now_s() + COUNT_S
+        while key in self.state.reembedding and now_s() < end_s:
+            await asyncio.sleep(POLL_S)
 
 
 def _require_newest_model(tenant: Tenant, named: str) -> None:

@@ -28,6 +28,8 @@ def apply(state: StateFields, command: c.ChangeModel | c.NextModelChange) -> Non
             state.reembedding.pop(key, None)
             if command.embedded_at < max(ended.version, tenant.flipped_at, state.losses.latest_at):
                 await_vectors(state, key)
+        elif state.version >= 8:  # some items may have had only the cancelled model's vectors
+            state.reembedding[key] = Reembedding(tenant.shards, state.position)
 
 
 def _set_model(tenant: Tenant, name: str, dim: int, position: int) -> None:
@@ -42,7 +44,7 @@ def _set_next(state: StateFields, key: bytes, model: NextModel | None) -> None:
 
 
 def await_vectors(state: StateFields, key: bytes) -> None:
-    if (tenant := state.tenants[key]).model_at and not tenant.gone:
+    if ((tenant := state.tenants[key]).model_at or key in state.reembedding) and not tenant.gone:
         state.reembedding[key] = Reembedding(tenant.shards, state.position)
 
 
@@ -53,7 +55,12 @@ def await_next_vectors(state: StateFields, key: bytes) -> None:
 
 def note_embedded(state: StateFields, command: c.Reembedded | c.NextModelEmbedded) -> None:
     awaited = state.reembedding if isinstance(command, c.Reembedded) else state.next_embedding
-    if (left := awaited.get(command.tenant)) and left.since == command.opened_at:
+    left, tenant = awaited.get(command.tenant), state.tenants.get(command.tenant)
+    if command.is_behind:
+        is_open_to_it = tenant and not tenant.gone and (tenant.next_model or awaited is state.reembedding)
+        if tenant and is_open_to_it and command.shard in tenant.shards and not (left and command.shard in left.shards):
+            awaited[command.tenant] = Reembedding((*(left.shards if left else ()), command.shard), state.position)
+    elif left and left.since == command.opened_at:
         awaited[command.tenant] = replace(left, shards=tuple(n for n in left.shards if n != command.shard))
         if not awaited[command.tenant].shards:
             del awaited[command.tenant]

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from efface.base.items import EMBED, Chunk, Item, Kind, artifact_detail, record_detail
 from efface.base.job_states import Event, Job, State, job_of, with_job
 from efface.engine.catalog import Catalog
-from efface.engine.next_vectors import with_vectors
+from efface.engine.next_vectors import next_vector, with_vectors
 from efface.engine.slice import Slice
 from efface.shard.writes.updates import body_of, revised, unembedded, with_detail
 
@@ -99,7 +99,16 @@ def posted_again(slice_: Slice, artifact: Item, post: Item) -> Item:
     is_behind = not post.head.chunks and was.read != now.read
     artifact = with_detail(artifact, superseded_at=0) if was.superseded_at else artifact  # this follows the lost post
     artifact = _with_posted_vector(artifact, body_of(post).chunks[0]) if post.head.chunks else artifact
-    return (to_refresh(slice_, artifact) if is_behind else None) or taken_back(artifact)
+    return (to_refresh(slice_, artifact) if is_behind else None) or beside_next_vector(taken_back(artifact))
+
+
+def beside_next_vector(artifact: Item) -> Item:
+    """If it has only the next model's vector, the present model's is queued, or with no text left to its writer."""
+    if not any(next_vector(chunk) and not chunk.vector for chunk in body_of(artifact).chunks):
+        return artifact
+    if (job := job_of(artifact)).state not in (State.NONE, State.EMBED):
+        return artifact
+    return with_job(artifact, job._replace(state=State.EMBED if has_text(artifact) else State.EMBED_ASIDE))
 
 
 def _with_posted_vector(artifact: Item, posted: Chunk) -> Item:

@@ -1,6 +1,6 @@
 """Which workers a primary knows to exist, so that a build waits only for what one of them will make."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import NoReturn
 
 from efface.base.items import EMBED
@@ -49,8 +49,15 @@ class Workers:
         while True:
             if not (some := list(self._unlogged.items())[:NOTES_AN_ENTRY]):
                 await self._stirred.wait(60)
-            elif await attempt(self._follower.propose(*(c.HasEmbedder(*one) for one in some))):
+            elif await attempt(self._follower.propose(*(each for one in some for each in self._notes(*one)))):
                 logged = set(some)
                 self._unlogged = {tenant: at for tenant, at in self._unlogged.items() if (tenant, at) not in logged}
             else:
                 await self._stirred.wait(1.0)
+
+    def _notes(self, tenant: bytes, model_at: int) -> Iterator[c.Command]:
+        """A change of model that has ended for want of an embedder has yet to wait for the text that had no vector."""
+        yield c.HasEmbedder(tenant, model_at)
+        known = self._tenants[tenant]
+        if model_at and not (known.promoted or known.has_embedder) and self._follower.state.version >= 8:
+            yield from (c.Reembedded(tenant, shard, 0, is_behind=True) for shard in known.shards)

@@ -19,9 +19,9 @@ from efface.base.tasks import paced_by
 from efface.bundle.recovery_records import RecoveryRecord
 from efface.cluster.control.upgrade import erased_before_upgrade
 from efface.engine.cost import HEAVY_US, STEP_US, words_us
+from efface.engine.kept_vectors import only_adds_vectors
 from efface.engine.lineage.encoding import Numbers, decode, encode
 from efface.engine.lineage.sources import declared_records
-from efface.engine.next_vectors import only_adds_vectors
 from efface.engine.slice import Slice
 from efface.shard import calls
 from efface.shard.jobs import cascading, changes, deleting, states, tallies
@@ -35,6 +35,7 @@ from efface.shard.writes.cited_revisions import CitedRevisions
 from efface.shard.writes.citing import next_sources
 from efface.shard.writes.fence import Fence, are_of_one_request, writes_of_stub
 from efface.shard.writes.former_ancestors import former_ancestors
+from efface.shard.writes.reposts import with_other_vector
 from efface.shard.writes.updates import body_of, with_detail, writes_of
 
 STEP_PARENTS = 3000  # the artifacts of one step share a sync and a call to each replica
@@ -231,10 +232,8 @@ def _publish(
         items = states.early_children(slice_, old) if draft.content and draft.content.vector else []
         items += states.with_children(slice_, [states.posted_again(slice_, old, item)])
     else:
-        if cited.is_behind(slice_, draft):
-            item = with_job(item, Job(State.BUILD))
-        elif draft.content and draft.content.next and draft.content.text:  # it lacks the present model's vector
-            item = with_job(item, Job(State.EMBED))
+        item = with_other_vector(slice_, item)
+        item = with_job(item, Job(State.BUILD)) if cited.is_behind(slice_, draft) else states.beside_next_vector(item)
         items = [*(states.children_to_refresh(slice_, draft.key, is_posted=True) if draft.content else ())]
         items += tallies.raised(slice_, request, is_new_recipe := draft.key not in slice_.catalog.recipes)
         if draft.key in slice_.catalog.children or not is_new_recipe:

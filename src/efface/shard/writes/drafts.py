@@ -116,7 +116,7 @@ def whole_draft(record: Record, key: bytes, name: str, subjects: bytes, stored: 
     is_living = LIFE in record.values
     chunks, suggest, meta = _content(record.values) if is_living else _NO_CONTENT
     if stored:
-        kept = set(map(id, body_of(stored).chunks))
+        kept = {id(chunk) for chunk in body_of(stored).chunks if chunk.text}  # only its vectors tell any other
         chunks = [Chunk(chunk.text, None, chunk.model_at) if id(chunk) in kept else chunk for chunk in chunks]
     job = "" if all(chunk.vector for chunk in chunks) else EMBED
     head = Head(key, Kind.RECORD, subjects=subjects, chunks=len(chunks), job=job, deleted=not is_living)

@@ -24,7 +24,8 @@ from msgspec.structs import replace
 from efface.api import limits
 from efface.base.items import Chunk
 from efface.base.time_units import in_one_unit
-from efface.engine.next_vectors import next_vector, only_adds_vectors, with_kept_next
+from efface.engine.kept_vectors import only_adds_vectors, stands_for, with_kept_vectors, with_vectors_of
+from efface.engine.next_vectors import next_vector
 
 Part = int | str  # one of the next three, or a key of `meta`
 LIFE, CHUNKS, PHRASES = range(3)
@@ -175,38 +176,6 @@ def digest_of(values: dict[Part, Any], subjects: Iterable[bytes]) -> bytes:
     content = {repr(part): _plain(part, value) for part, value in values.items() if value is not None}
     encoded = msgspec.json.encode((content, sorted(set(subjects))), order="sorted")
     return hashlib.blake2b(encoded, digest_size=12).digest()
-
-
-def with_kept_vectors(before: list[Chunk], after: list[Chunk]) -> tuple[list[Chunk], dict[int, int]]:
-    """The new chunks; and for each that came with no vector and whose text was there before, where that was."""
-    for chunk in before + after if before else ():
-        if not isinstance(chunk.model, int):
-            return _with_both_kept(before, after)
-    return _with_kept(before, after)
-
-
-def _with_both_kept(before: list[Chunk], after: list[Chunk]) -> tuple[list[Chunk], dict[int, int]]:
-    """While a tenant has a next model, a write brings the vectors of one model, and keeps those of the other."""
-    (chunks, kept), by_text = _with_kept(before, after), {chunk.text: chunk for chunk in before}
-    both = []
-    for at, (chunk, given) in enumerate(zip(chunks, after, strict=True)):
-        old = before[at] if at < len(before) and before[at].text == given.text else by_text.get(given.text)
-        if (second := given.next) and second != chunk.next:
-            chunk = chunk.with_next(second.version, second.vector)
-        both.append(with_kept_next(old, chunk) if old else chunk)
-    return both, kept
-
-
-def _with_kept(before: list[Chunk], after: list[Chunk]) -> tuple[list[Chunk], dict[int, int]]:
-    if not before or all(chunk.vector for chunk in after):
-        return after, {}
-    places = {chunk.text: at for at, chunk in enumerate(before)}
-    kept = {
-        at: at if at < len(before) and before[at].text == chunk.text else places[chunk.text]
-        for at, chunk in enumerate(after)
-        if chunk.vector is None and chunk.text in places
-    }
-    return [before[kept[at]] if at in kept else chunk for at, chunk in enumerate(after)], kept
 
 
 def _stamp(record: Record, event: Event, floor: Floor | None) -> Stamp:
@@ -388,7 +357,9 @@ def _with_vectors(record: Record, event: Event, at: Stamp, replacing: bool) -> R
 def _with_vector(old: Chunk, new: Chunk, replacing: bool) -> Chunk:
     if (second := new.next) and (replacing or not next_vector(old)):
         old = old.with_next(second.version, second.vector)
-    return with_kept_next(old, new) if new.vector and (replacing or not old.vector) else old
+    if not new.vector or (old.vector and not replacing):
+        return old
+    return with_vectors_of(old, new) if stands_for(old, new) else new
 
 
 def _plain(part: Part, value: Any) -> Any:

@@ -24,9 +24,10 @@ from efface.base.items import (
     source_detail,
 )
 from efface.engine.catalog import FORGOTTEN_KEY
+from efface.engine.kept_vectors import with_kept_vectors
 from efface.engine.slice import Slice
 from efface.engine.waiting import LARGE_WRITE
-from efface.shard.writes.events import Part, with_kept_vectors
+from efface.shard.writes.events import Part
 from efface.shard.writes.given_parts import forks_after
 
 NO_EDIT = RemoteDetail()
@@ -50,11 +51,18 @@ def unembedded(chunks: Sequence[Chunk], detail: RecordDetail) -> list[int]:
 
 def revised(record: Item, chunks: list[Chunk], detail: RecordDetail) -> Item:
     """The record with these chunks and this detail, and with the job that they call for."""
+    if unfit := _unfit_for_workers(chunks):
+        detail = replace(detail, set_aside=tuple(sorted({*detail.set_aside, *unfit})))
     job = EMBED if chunks and unembedded(chunks, detail) else SET_ASIDE + EMBED if detail.set_aside else ""
     if detail.write_size and job != EMBED:
         detail = replace(detail, write_size=0)
     body = replace(body_of(record), chunks=chunks, detail=encode_detail(detail))
     return Item(replace(record.head, chunks=len(chunks), job=job), body)
+
+
+def _unfit_for_workers(chunks: list[Chunk]) -> list[int]:
+    """Only its writer can give the present model's vector to a chunk that has the next model's and no text."""
+    return [at for at, chunk in enumerate(chunks) if not (chunk.text or chunk.vector) and chunk.next]
 
 
 class Reviser:
@@ -93,6 +101,8 @@ class Reviser:
 
         A forgotten one may have had this id too, and no lease that read its text may be taken to stand.
         """
+        if draft.head.job and _unfit_for_workers((body := body_of(draft)).chunks):
+            draft = revised(draft, body.chunks, record_detail(body.detail))
         record = with_detail(draft, rewritten=self.forgotten_version) if self.forgotten_version else draft
         record = with_detail(record, rewritten=version, unreported=True) if is_outlived else record
         record = with_detail(record, birth=self.birth) if self.birth else record

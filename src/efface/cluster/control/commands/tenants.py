@@ -1,7 +1,8 @@
 """Commands that create tenants, change their models and spread them over shards."""
 
-from typing import ClassVar
+from typing import Annotated, ClassVar
 
+from efface.base import versions
 from efface.base.spellings import SubjectMatch
 from efface.cluster.control.commands.base import Base
 from efface.cluster.control.model import Move
@@ -47,6 +48,7 @@ class NextModelEmbedded(Base):
     tenant: bytes
     shard: int
     opened_at: int
+    is_behind: Annotated[bool, versions.since(8)] = False
 
 
 class FinishNextModel(Base):
@@ -55,7 +57,7 @@ class FinishNextModel(Base):
     since: ClassVar[int] = 7
     tenant: bytes
     version: int
-    embedded_at: int  # a position after which every shard was found to have all its vectors, or 0
+    embedded_at: int  # 0. Up to 0.4.0, a position after which every shard was found to have all its vectors
 
 
 class CancelNextModel(Base):
@@ -82,11 +84,12 @@ class HasEmbedder(Base):
 
 
 class Reembedded(Base):
-    """The shard has no job left that it had at the position `opened_at`."""
+    """The shard has the vectors that have been awaited since `opened_at`. With `is_behind`, it lacks some again."""
 
     tenant: bytes
     shard: int
     opened_at: int
+    is_behind: Annotated[bool, versions.since(8)] = False
 
 
 class Spread(Base):
