@@ -20,6 +20,22 @@ The mark is on the chunk and not on the item, because an update mixes stored chu
 that supplies its own vectors may have some text with none, and no embedder. The first build waited for those, and stayed `partial` for good. So an item
 notes which vectors it has lost, and each primary goes once through its waiting items, stopping at each such item. A move of a range or any loss opens the question again for all of the tenant's shards.
 
+**Ending once was not enough.** Testers (models) found three searches that lacked most of a tenant and were not `partial`: after a backlog that
+never had vectors, after writes during a change with `keep_serving`, and after a write between a finish's count and its entry.
+
+| Option | Why not, or why |
+| --- | --- |
+| Say `partial` while anything waits | It never ends under steady writes. |
+| Wait for all text, embedder or not | That was the first build, above. A tenant that had an embedder may also give it up with the old model. |
+| Store when each item began to wait | A backlog is one bit an item, and a time would be 32. |
+| Each search asks its shard for the oldest waiting item | It costs every search, and replicas would disagree. |
+| One pass after another, and a report that can be taken back | Chosen. When a pass ends, whatever waits has come since it began, which bounds its age with no stored time. |
+
+A shard reports itself whole after a pass that stopped at nothing, or a repeated pass of under 25 s. While the tenant has two models it takes that back
+when 50 s have gone since its last finished pass began. The gap keeps a slow worker from flipping the flag. A new primary knows no ages, and allows 5 s.
+The first lease of an embedder also takes the reports back, since they were made without the text that never had a vector.
+A finish and a cancel always ask for new reports. Refusing the old model's writes before the count would have needed a second entry, and a way back if the caller died between the two.
+
 **Names.** Fencing the leases is not enough for two models of one size: a worker of the old model that still runs simply takes the new
 jobs. So a model may have a name, which workers, writers and searches must then give.
 

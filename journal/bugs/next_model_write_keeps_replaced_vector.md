@@ -1,0 +1,14 @@
+# A removed chunk's vector went on finding its record
+
+**Found by** a tester (a model), with `next_model_write_keeps_replaced_vector.py`.
+
+**How it showed.** A write of the new model removed the first of two chunks with no text. The serving model found the record by the removed chunk's vector.
+
+**Cause.** Two empty texts passed for the same chunk, in one direction.
+
+**Fix.** A chunk with no text is matched by its vector of the model that the write brings, wherever it has moved. Those left go by their order, unless the write has fewer of them or replaces a vector.
+One that is left with only the next model's vector is set aside. It used to be sent to a worker as empty text.
+
+**Test.** `test_a_chunk_with_no_text_keeps_only_its_own_other_vector`, `test_a_first_write_of_the_next_model_with_fewer_chunks_keeps_no_vector_on_a_guess`, `test_an_item_with_only_the_next_models_vector_and_no_text_is_left_to_its_writer`
+
+**Cost.** A writer that removes such a chunk with the record's first new vectors must send the old model's again. A first new vector for a replaced chunk with no text still keeps the old one, since nothing tells the two apart.
