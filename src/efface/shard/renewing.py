@@ -25,7 +25,8 @@ class Renewing:
     def __init__(self, follower: StateFollower, replicas: Mapping[int, Replica]) -> None:
         self._state, self._counters, self._replicas = follower.state, follower.env.counters, replicas
         self._slices: dict[Slice, None] = {}
-        self._stirred, self._rewording = Signal(), dict.fromkeys(replicas, 0)
+        self._stirred = Signal()
+        self._rewording: dict[int, list[int]] = {shard: [] for shard in replicas}  # positions of changes, by shard
         follower.on_command.append(self._on_command)
         changes = (max(one.model_at, one.next_model_at, one.language_at) for one in self._state.tenants.values())
         self._tell_readers(max(changes, default=0), replicas)
@@ -53,14 +54,13 @@ class Renewing:
         self._slices = {
             slice_: None for slice_ in self._slices if slice_.is_open and (slice_.renewal or slice_.filling)
         }
-        changes = (
-            (self._state.tenants[one.tenant].language_at, one.shard)
-            for one in self._slices
-            if one.renewal and one.renewal.has_old_words
-        )
-        before, self._rewording = self._rewording, {shard: at for at, shard in sorted(changes, reverse=True)}
+        before, self._rewording = self._rewording, {}
+        for one in self._slices:
+            if one.renewal and one.renewal.has_old_words:
+                self._rewording.setdefault(one.shard, []).append(self._state.tenants[one.tenant].language_at)
         for shard in before | self._rewording:
-            self._counters.set_rewording(shard, self._rewording.get(shard, 0))
+            positions = self._rewording.get(shard) or [0]
+            self._counters.set_rewording(shard, min(positions), max(positions))
 
     def _tell_readers(self, position: int, shards: Iterable[int]) -> None:
         """A serving process that has not come this far must not score the new vectors against its query."""

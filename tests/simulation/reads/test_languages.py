@@ -83,6 +83,23 @@ async def test_a_tenant_is_searched_however_many_others_change_their_language(sh
 
 
 @simulated(nodes=1)
+async def test_a_finished_change_of_model_waits_for_no_other_tenants_language(shop):
+    async def renew_all_but_words(slice_):
+        await (asyncio.sleep(1) if slice_.renewal and slice_.renewal.has_old_words else renew_some(slice_))
+
+    other, renew_some = shop.other("other"), renewing.renew_some
+    for each in shop, other:
+        await each.store(record("r", "refunded"))
+    await shop.ask("reembed", s.Reembed(model="next", keep_serving=True))
+    await shop.ask("get_tenant")  # which waits for its second index
+    with patch.object(renewing, "renew_some", renew_all_but_words):
+        await other.ask("put_tenant", s.TenantSettings(language="english"))
+        await shop.ask("finish_reembed", s.FinishReembed("next", force=True))
+        assert not await attempt(other.once("search", s.Search(text="refunded")))
+        assert (await shop.once("search", s.Search(text="refunded"))).hits
+
+
+@simulated(nodes=1)
 async def test_negative_filters_keep_the_same_in_a_search_and_a_scan(shop):
     metas = {"open": {"status": "open"}, "both": {"status": ["open", "spam"]}, "null": {"status": None}, "none": {}}
     await shop.store(*[record(name, "ticket", meta=meta) for name, meta in metas.items()])
