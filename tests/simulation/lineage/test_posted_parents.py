@@ -42,8 +42,9 @@ async def test_a_post_in_place_of_a_build_rebuilds_the_roll_up_that_went_on_with
 @simulated()
 async def test_a_posted_vector_rebuilds_the_roll_up_that_went_on_when_its_embedding_was_set_aside(shop):
     await shop.store(record("r", "text"))
-    await shop.store(s.Artifact("day", "summary", [s.Parent(record="r")], "daily", "hard"))
-    await shop.reembed()  # which queues its embedding
+    await shop.store(s.Artifact("day", "summary", [s.Parent(record="r")], "daily"))
+    [build] = await reach("the summary's build", lambda: shop.lease("daily"))
+    await shop.ask("complete_jobs", s.CompleteJobs([s.JobResult(build.token, [s.JobOutput("hard")])]))  # to be embedded
     await shop.serve(refuses="hard")
     await shop.store(summary("month", [], None, s.Parent(artifact="day", version=1)))
     [first] = await reach("the roll-up's build", lambda: shop.lease("summary"))
