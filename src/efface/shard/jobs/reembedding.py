@@ -112,7 +112,7 @@ class Reporter:
     def __init__(self, primary: Primary, workers: Workers) -> None:
         self._primary, self._state, self._shard, self._workers = primary, primary.state, primary.replica.number, workers
         self._watches: dict[tuple[bytes, bool], _Watch] = {}  # by tenant, and whether it is of the next model
-        self._changing: set[bytes] = set()  # tenants that have a next model
+        self._changing: list[bytes] = []  # tenants that have a next model
         self._stirred, self._scan_s, self._hurry_s, self._is_new = Signal(), 0.0, 0.0, True
 
     def on_command(self, command: c.Command) -> None:
@@ -146,7 +146,7 @@ class Reporter:
         """With the position since which the log awaits the shard's report, or 0 if it takes the shard for whole."""
         state = self._state
         if now_s() >= self._scan_s and state.version >= 8:
-            self._changing = {one.tenant for one in self._primary.replica.slices() if one.catalog.next_work}
+            self._changing = [one.tenant for one in self._primary.replica.slices() if one.catalog.next_work]
             self._scan_s = now_s() + SCAN_S
         due = {(tenant, of_next): 0 for tenant in self._changing for of_next in (False, True)}
         for of_next, awaited in (False, state.reembedding), (True, state.next_embedding):
