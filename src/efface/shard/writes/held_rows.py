@@ -22,13 +22,14 @@ class HeldRow:
     """`sent` is the row's registration, under its record's item key. `record` is the digest of that record's id."""
 
     def __init__(self, holding: Holding, slice_: Slice, record: bytes, sent: Draft) -> None:
-        self._holding, self._slice, self._logged = holding, slice_, slice_.context.door.logged
+        self._holding, self._context, self._tenant = holding, slice_.context, slice_.tenant
+        self._logged = slice_.context.door.logged
         self._record, self._sent, self._row = record, sent, sent.item.head
 
     def outlasts_erasure(self, stub: Head | None) -> bool:
         """Of a row whose record is erased."""
         placed_at = self._holding.since(self._record, self._row.subjects)
-        if not placed_at or self._slice.context.state.tenants[self._slice.tenant].gone:
+        if not placed_at or self._context.state.tenants[self._tenant].gone:
             return False
         if self._was_redacted(placed_at) or (
             stub and stub.deleted and not stub.is_lost and self._was_deleted(placed_at)
@@ -66,7 +67,7 @@ class HeldRow:
             return False
         if verdict == "unknown":
             return not self._was_deleted(placed_at)
-        last = self._slice.context.door.redactions(self._slice.tenant, [self._record]).get(self._record)
+        last = self._context.door.redactions(self._tenant, [self._record]).get(self._record)
         return bool(last and last.position > placed_at)
 
     def _was_deleted(self, position: int) -> bool:
@@ -87,8 +88,8 @@ class HeldRow:
 
     def _adds_deferred_person(self, subjects: bytes) -> bool:
         """Whether her deferral would have erased its record, had the row been read by then."""
-        known, state = set(unpack(subjects)), self._slice.context.state
+        known, state = set(unpack(subjects)), self._context.state
         added = [subject for subject in unpack(self._row.subjects) if subject not in known]
-        if not (added and self._logged.guards.deferred(self._slice.tenant, added, state.position)):
+        if not (added and self._logged.guards.deferred(self._tenant, added, state.position)):
             return False
         return not self._holding.keeping({self._record: subjects + self._row.subjects})
