@@ -229,7 +229,7 @@ def test_no_call_fails_and_every_promise_holds_forward_back_and_forward(tmp_path
         target = run.prepare(plan, lab, {})
         with contextlib.closing(Recorder(plan.history)) as recorder:
             with plan.load(target) as load, Client(lab.client_toml) as client, a_users_program(lab.client_toml):
-                assert client.cluster().version is None, "the previous commit knows no later version"
+                assert client.cluster().version == SPOKEN.oldest
                 nemesis = uvloop.run(operate())
             uvloop.run(sweep(target, plan.history, load.tenants, lab.nodes, load.outside_tenant))
             nemesis.note_exits()
