@@ -112,3 +112,19 @@ async def test_retention_waits_for_the_node_that_a_bare_majority_lacks_and_is_pa
         await shop.erase("somebody")
         assert await within(120, lambda: shop.world.etcd.state.retention.paused)
         assert await shop.text("old") == "text"
+
+
+@simulated()
+async def test_a_node_that_starts_after_the_others_does_not_pause_retention_again(shop):
+    await begin(shop)
+    stop_all(shop)
+    put_back(shop.bundle, shop.bundle.objects)
+    need(await backups.trust(Bundle.of(shop.world.config, shop.bundle)), "a copy")
+    late, *others = shop.world.machines.values()
+    for machine in others:
+        machine.start()
+    await shop.store(record("later", "text"))
+    await shop.ask("put_retention", rt.PutRetention(rules=[rt.Rule(field="at", after_days=2)]))
+    late.start()
+    await shop.settle()
+    assert not (await shop.ask("get_retention")).paused
