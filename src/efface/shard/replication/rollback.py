@@ -92,7 +92,7 @@ async def _send_again(primary: Primary, tail: Tail) -> None:
         in_order = [head.key for head in sorted(heads, key=lambda head: head.seqno)]
         while in_order and not slice_.closed:
             items, used = primary.replica.peer_view(slice_.tenant).export(in_order)
-            primary.put(slice_, [], again=items)
+            primary.send_again(slice_, items)
             del in_order[:used]
             await asyncio.sleep(0)
 
