@@ -23,6 +23,7 @@ in the place of versions on which later replies had rested.
 | What of a discarded item that has replaced nothing? | It is taken as a late write, and only if no member has its key. Dropping it would turn a purge that came too early into the loss of a record. A staged redaction is not taken. |
 | What if the new term began from files, without that holder? | Its two disks may be old, and the write acknowledged. So it is rolled back, and then offered as a late write, by the rules of `late_merge.py`. |
 | What if the former member lacks a write that the new term keeps? | The primary sends the spare its unconfirmed changes. After a start it cannot tell those, so it sends the last 16 MiB. |
+| What if a snapshot has saved such a write? | A snapshot waited only for new records, so a give-up loaded an uncommitted edit. It now waits for the commit of every change that it has read, and fails while that cannot come. |
 | What if a power cut has kept a later change, and lost an earlier one? | Once the spare has those 16 MiB, all of them count as discarded on the absent holder. |
 
 **Wrong guess.** The plan was for the former member to drop every discarded item. But a remote record or a watermark waits for no confirmation, so its
