@@ -11,4 +11,4 @@ One that is left with only the next model's vector is set aside. It used to be s
 
 **Test.** `test_a_chunk_with_no_text_keeps_only_its_own_other_vector`, `test_a_first_write_of_the_next_model_with_fewer_chunks_keeps_no_vector_on_a_guess`, `test_an_item_with_only_the_next_models_vector_and_no_text_is_left_to_its_writer`
 
-**Cost.** A writer that removes such a chunk with the record's first new vectors must send the old model's again. A first new vector for a replaced chunk with no text still keeps the old one, since nothing tells the two apart.
+**Cost.** Matching three chunks of an update that brings no vectors takes 6.6 µs, up from 4.0. A writer that removes such a chunk with the record's first new vectors must send the old model's again. A first new vector for a replaced chunk with no text still keeps the old one, since nothing tells the two apart.

@@ -37,23 +37,34 @@ def only_adds_vectors(before: Chunk, after: Chunk) -> bool:
 
 
 def _earlier_places(before: list[Chunk], after: list[Chunk]) -> dict[int, int]:
-    by_mark = {mark: at for at, chunk in enumerate(before) for mark in (chunk.text, *_marks(chunk))}
-    places = {}
+    by_text, places, textless = {chunk.text: at for at, chunk in enumerate(before)}, {}, []
     for at, chunk in enumerate(after):
-        marks = _marks(chunk) or [chunk.text]
-        if at < len(before) and not {before[at].text, *_marks(before[at])}.isdisjoint(marks):
+        if not chunk.text and _vectors_of(chunk):
+            textless.append(at)
+        elif chunk.text in by_text:
+            places[at] = at if at < len(before) and before[at].text == chunk.text else by_text[chunk.text]
+    return _with_textless(before, after, places, textless) if textless else places
+
+
+def _with_textless(
+    before: list[Chunk], after: list[Chunk], places: dict[int, int], textless: list[int]
+) -> dict[int, int]:
+    by_vector = {vector: at for at, chunk in enumerate(before) for vector in _vectors_of(chunk)}
+    for at in textless:
+        vectors = _vectors_of(after[at])
+        if at < len(before) and not set(_vectors_of(before[at])).isdisjoint(vectors):
             places[at] = at
-        elif found := [by_mark[mark] for mark in marks if mark in by_mark]:
+        elif found := [by_vector[vector] for vector in vectors if vector in by_vector]:
             places[at] = found[0]
     taken = set(places.values())
     old = [at for at, chunk in enumerate(before) if not chunk.text and at not in taken]
-    new = [at for at, chunk in enumerate(after) if not chunk.text and at not in places]
+    new = [at for at in textless if at not in places]
     if len(old) <= len(new):  # or else a chunk was removed, and nothing tells which
         places |= {at: earlier for at, earlier in zip(new, old, strict=False) if stands_for(before[earlier], after[at])}
     return dict(sorted(places.items()))
 
 
-def _marks(chunk: Chunk) -> list[str | tuple[int, bytes]]:
+def _vectors_of(chunk: Chunk) -> list[tuple[int, bytes]]:
     """What a chunk with no text is known by: each vector, with whether it is the next model's."""
     vectors = () if chunk.text else (chunk.vector, next_vector(chunk))
     return [(is_next, vector) for is_next, vector in enumerate(vectors) if vector]
