@@ -35,7 +35,7 @@ def training_of(part: int, lists: Lists) -> int:
 def packed_rule(training: int, rule: Rule) -> bytes:
     """It serves a start until the lists have been calibrated again, which takes seconds. It has the lowest constant."""
     farthest = min([rule.constant, *(band.constant for band in rule.bands), *(spot.constant for spot in rule.spots)])
-    return _RULE.pack(training, *rule._replace(constant=farthest)[:-3])
+    return _RULE.pack(training, *rule._replace(constant=farthest)[:8])
 
 
 def stored_rule(training: int, packed: Iterable[bytes]) -> Rule | None:
