@@ -201,6 +201,10 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Cells, and creating many tenants](cells.md)
 - [Preparing the run of 2 billion chunks](large-run.md)
 - [Full cells, on one machine and on several](full-cells.md)
+- [The run on 45 machines: its questions and its size](full-size-run.md)
+- [A cell's shards are numbered in a row](shards-in-a-row.md)
+- [A large part is trained again once it stops growing](training-at-rest.md)
+- [A part of a spread tenant gets less effort](ease-for-spread-parts.md)
 - [Searches whose rows are on a cold disk](cold-reads.md)
 - [Fewer reads for a search on disk, and for one across nodes](fewer-reads.md)
 - [Figures of scale from before 0.2.0](earlier-scale-figures.md)
