@@ -50,6 +50,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Who a node is, and who signs](identity.md)
 - [How a client knows a node without TLS](node-proofs.md)
 - [What a node believes of an outside etcd](signed-entries.md)
+- [Giving aliases a subject's safeguards](aliases.md)
+- [Ending a guard](ending-guards.md)
 
 ## The gate and the control log
 
@@ -101,6 +103,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Index frames: starting and copying a shard without parsing it](index-frames.md)
 - [A start takes columns, and a copy keeps its sender's lists](columns-at-a-start.md)
 - [A crowd of writers on one shard](crowds.md)
+- [Rolling back a former member's uncommitted writes](rolling-back.md)
 
 ## Search
 
@@ -132,6 +135,7 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Filters that are understood or refused](filters.md)
 - [The HTTP server](http-server.md)
 - [Process model and transport](process-model.md)
+- [A large part is trained again once it stops growing](training-at-rest.md)
 
 ## Lineage and jobs
 
@@ -176,6 +180,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [The look for a claim leaves the usual search's path](recent-values.md)
 - [Every cluster has a bundle, and how a lone node founds one](founding.md)
 - [Operators' calls that are repeated](repeated-operator-calls.md)
+- [Absent, damaged or away](absent-damaged-away.md)
+- [Who changes the mirrors' quorum](mirror-quorums.md)
 
 ## Machines that fail
 
@@ -209,6 +215,8 @@ and figures as they were when it was written. [The manual](../README.md#document
 - [Fewer reads for a search on disk, and for one across nodes](fewer-reads.md)
 - [Figures of scale from before 0.2.0](earlier-scale-figures.md)
 - [What a lone erasure leaves on a node](packed-rows.md)
+- [Admission of large calls](admission.md)
+- [A cell's shards are numbered in a row](shards-in-a-row.md)
 
 ## Clients and files
 

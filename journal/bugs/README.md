@@ -35,6 +35,11 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A cluster of two stops when its first node's disk is swapped](open/first_of_two_never_returns.md)
 - [A copy that did not end, and calls that were held with no fault](open/stalls_seen_once.md)
 - [A starved node delays its shards' writes](open/starved_node_delays_writes.md)
+- [A sweep fixes the unit of a record's revisions, and the source's writes are dropped](open/takeover_bars_first_import.md)
+- [After a restore, a registration does not list a lost subject again](open/registration_after_restore_drops_subject.md)
+- [A fast clock makes a restore ask for too few writes](open/fast_clock_misdates_lost_writes.md)
+- [A shard that is lost with the voters waits for an operator](open/recovery_restarts_every_witness.md)
+- [Three faults of the bridge and the purger after a restore](open/connectors_after_a_restore.md)
 
 ## A check went out of date
 
@@ -114,6 +119,9 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A search that overlapped updates lacked records](updated_record_vanishes.md)
 - [`with_meta` dropped hits during a spread](with_meta_drops_hits_in_spread.md)
 - [A call that was under way took records of a large erasure for living](write_in_flight_loses_bystander.md)
+- [A finish dropped the only vector of a late write, and said nothing](finish_drops_vector_of_late_write.md)
+- [The next model's searches were called whole while they lacked later writes](next_model_search_whole_too_early.md)
+- [A request by a held address erased her](hold_missed_later_alias.md)
 
 ## A repeat was taken for a new request
 
@@ -183,6 +191,10 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A summary followed an id across a deletion with a certificate](summary_across_a_redacting_deletion.md)
 - [A sweep undid a deletion that had no revision](sweep_undoes_deletion.md)
 - [A redacted record's row with no revision stayed hidden after a restore](undated_redacted_row_stays_hidden.md)
+- [A hold kept a deleted record's outside row, and lost a held person's](hold-kept-the-wrong-rows.md)
+- [A file of aliases lost some of them, with exit 0](aliases_file_dropped_lines.md)
+- [A dead primary's uncommitted writes came back in a merge](merge_brings_uncommitted_writes.md)
+- [One slow clock and one absent voter made retention delete new answers](slow_clock_redates_answers.md)
 
 ## Silence was taken for proof
 
@@ -215,6 +227,10 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A person who was only in unread rows was called a mismatch](unread_person_is_left_out.md)
 - [An attested deletion was neither durable nor visible](valkey_crash_undoes_attested_deletion.md)
 - [Verification missed a skipped fsync, and a file that was deleted as it was](verification_misses_skipped_step.md)
+- [A request was complete while an outside store had her rows](request_missed_unread_rows.md)
+- [A request was complete while a tenant's copy served her](request_missed_exported_copy.md)
+- [Damage to a write backup showed only when it was needed](write_backups_never_read_back.md)
+- [With two mirrors, one place acknowledged an erasure](two_mirrors_acknowledge_in_one_place.md)
 
 ## One thing passed for another
 
@@ -268,6 +284,18 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [Replicas that were all just old agreed, and never asked the bundle](two_old_replicas_never_ask_bundle.md)
 - [A node signed for a disk that had dropped out of its mount point](unmounted_disk_is_verified.md)
 - [Separate machines ran without a bundle, or hung on the first one's](unshared_places.md)
+- [A deferred person's address came back in a rebuilt summary](deferral-left-address-to-rebuilds.md)
+- [A deferred erasure made its person's hidden row visible](deferral-published-unread-row.md)
+- [A `merge` that got `held` erased a later record](held-merge-was-deferred.md)
+- [A removed chunk's vector went on finding its record](next_model_write_keeps_replaced_vector.md)
+- [A copy of a tenant had its vectors without their model's name](exported_copy_mixes_models.md)
+- [Nodes started on a backup at another path with only a warning](backup_at_another_path_serves_erased.md)
+- [A node's fast clock let a backup pass for the bundle](fast_clock_hides_put_back_bundle.md)
+- [A restore missed erasures if the only mirror had gone back](only_mirror_goes_back.md)
+- [Snapshots moved into a mirror, and wiped it](place_takes_another_use.md)
+- [The first snapshot put its keys into an empty mount point](first_snapshot_fills_empty_mount.md)
+- [A proxy's page passed for the bucket's answer](proxy_page_passes_for_bucket.md)
+- [A recovery waited for ever for a mirror that had been emptied](recovery_counts_one_mirror_twice.md)
 
 ## A restart or a loss forgot something
 
@@ -337,6 +365,13 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [After `--trust-disk`, records that had gained a person were served after her erasure](trusted_start_forgets_subjects.md)
 - [Valkey forgot which keys were erased](valkey_forgets_erased_keys.md)
 - [A patch of many keys hid a lost edit](wide_patch_hides_lost_edit.md)
+- [A record that a restore had lost escaped holds, deferrals and requests](lost-record-escaped-holds.md)
+- [A store's start relied on writes that were not on the disk](start_writes_without_a_sync.md)
+- [A start on a backup counted as no loss](start_on_backup_counts_as_no_loss.md)
+- [The advice after a restore from a backup destroyed held records](advice_after_loss_omits_holds.md)
+- [A merge of partial copies lost a write that a failover had kept](merge_loses_write_that_failover_kept.md)
+- [An answer that a late merge brought outlived its record's cascade](late_merge_outlives_cascade.md)
+- [A node that had lost the end of its log missed a revocation](revocation_missed_before_sharing.md)
 
 ## A record was moving between shards
 
@@ -397,6 +432,8 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [An artifact outlived a namesake whom a former parent had gained](unstored_namesake_outlives_rebuild.md)
 - [An old version of a binder paired an erased person with her record](versioned_bundle_keeps_erased_pair.md)
 - [A person was attested though her outside store had not been given the key of one of her records](named_record_left_out_of_subjects_task.md)
+- [A deferred person's chats were served until the release](deferral-kept-artifacts.md)
+- [A rebuild served her address after a request that named her by it](rebuild_showed_erased_alias.md)
 
 ## Damage was believed, or could not be mended
 
@@ -415,6 +452,8 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [Replicas with damaged slots did not mend each other](slots_damaged_on_each_replica.md)
 - [Records in a zeroed block of a plain snapshot counted as erased](zeroed_block_erases_records.md)
 - [A zeroed block in `log.db` passed its checksum](zeroed_block_in_database.md)
+- [One bad block counted as an outage for ever](bad_block_counts_as_outage.md)
+- [A flipped list number hid a record from vector searches](flipped_list_number_hides_record.md)
 
 ## Someone was trusted too far
 
@@ -493,6 +532,10 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [Two recorded waits that did not repeat](two_waits_that_did_not_repeat.md)
 - [Of two nodes, the voter answered nothing after a restart while the other was dead](voter_of_two_goes_dark.md)
 - [Writes stopped for want of the snapshots' key](writes_need_snapshot_shares.md)
+- [After a restart, the shards drowned the bucket in listings](shards_list_the_bucket_together.md)
+- [In a bucket that refused some calls, a failover never ended](throttled_bucket_never_ends_failover.md)
+- [The loss of one of two mirrors kept a lost shard down](second_mirror_stops_give_up.md)
+- [No choice of mirrors restored a cluster that had just replaced one](restore_needs_three_mirrors.md)
 
 ## Nothing bounded a step or a message
 
@@ -537,6 +580,12 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [One wide redaction stopped its shard](wide_redaction_stops_shard.md)
 - [Uniting many large parents held a store for seconds](wide_union.md)
 - [A write grew past a frame on its way to the shard](write_too_large_inside.md)
+- [When the bundle came back, no primary lasted through its checkpoint](bundle_return_unseats_primaries.md)
+- [A search beside updates made a pass over its tenant](search_copies_tenant_beside_updates.md)
+- [Crowds of large reads all ran at once, were sent again, and ran on for nobody](large_calls_had_no_line.md)
+- [A burst of privacy requests stopped every coordinator](request_burst_stops_coordinators.md)
+- [A quiet tenant's poll of the feed read every other tenant's events](quiet_feed_read_all_history.md)
+- [A reply repeated every hold for every target](holds_times_targets.md)
 
 ## Nothing looked at the room
 
@@ -556,6 +605,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [One nearly full disk stopped its shards' writes until an operator came](one_full_disk_stops_writes.md)
 - [A rebuild filled the disks, and took the cluster down](rebuild_fills_disks.md)
 - [A dead voter's vote filled another node's disk](vote_fills_disk.md)
+- [A serving process grew while its shards could not answer](failed_calls_stayed_in_memory.md)
 
 ## A time limit or a queue was unfair
 
@@ -583,6 +633,9 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [Almost no erasure was recorded on 45 crowded nodes](voters_race_for_a_slow_store.md)
 - [A wait for an erasure ignored its time limit](wait_outlasts_timeout.md)
 - [A clock that leapt ahead forgot fresh deletions](wrong_clock_forgets_deletions.md)
+- [After one stall, all nodes raced for the control log for as long as proposals came](log_race_outlasts_a_stall.md)
+- [A new cluster's first write waited for dealings that undid each other](first_write_waits_for_rival_dealings.md)
+- [Cheap searches collapsed in overload](cheap_searches_collapse_in_overload.md)
 
 ## The wrong party was blamed
 
@@ -649,6 +702,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A summary kept the text of a reply that a loss had taken](summary_of_a_lost_reply.md)
 - [A summary that cited an old revision never followed the edit](summary_of_old_revision_stays_stale.md)
 - [A `reembed` with no new name mixed two models](unnamed_reembed_mixes_models.md)
+- [A post with the same text lost the other model's vector](reposted_artifact_loses_other_model.md)
 
 ## Input had two readings
 
@@ -710,6 +764,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [Two stray quotes joined rows whose ids differ in shape](stray_quotes_join_rows.md)
 - [A time just after a bound counted as before it](times_sort_wrongly_within_a_second.md)
 - [A time in `PST` counted as UTC](unclear_zone_counts_as_utc.md)
+- [A request was complete with `near` 0, while she was served under another spelling or address](aliases_had_no_near_forms.md)
 
 ## A rule was too wide
 
@@ -760,6 +815,10 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A start with `--trust-disk` took a record for an erasure that had found nothing](trusted_start_takes_bystander.md)
 - [A write that replaced nothing got `unordered`](unordered_though_it_replaces_nothing.md)
 - [A bundle could not be moved out of a bucket that keeps versions](versioned_bucket_move.md)
+- [A refused write deferred a bystander's erasure](guard-outlasted-its-write.md)
+- [A change of model put answers into searches by vector](reembed_puts_answers_in_vector_search.md)
+- [A finished change of model waited for another tenant's language](finish_waits_for_others_language.md)
+- [A subject that an artifact gained reached what was never made from it](gained_subject_took_unrelated_artifact.md)
 
 ## A server or a library did not behave as assumed
 
@@ -814,6 +873,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [Three settings of Valkey stopped erasures](valkey_settings_stop_erasures.md)
 - [A bucket whose clock was 20 minutes off shut the cluster out](wrong_clock_shuts_out_bucket.md)
 - [An installation without a compiler ran the portable kernel](zig_loads_the_portable_kernel.md)
+- [A purger's deletion cascaded into a held row](purger-cascaded-into-held-row.md)
 
 ## A search took a shortcut
 
@@ -889,6 +949,11 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A tenant's erasure counted too few records](tenant_count_omits_records.md)
 - [A tenant's preview counted no markers](tenant_preview_omits_markers.md)
 - [A wrong `tls` on an empty folder was not named](wrong_tls_on_empty_folder.md)
+- [A change of model ended while most text still waited](reembed_ends_before_backlog.md)
+- [A report said "None holds it" while a comment quoted her number](remains_sought_one_address.md)
+- [The command and the console called a request with near ids a success](request_with_near_ids_was_a_success.md)
+- [A certificate counted a record twice while it was being redacted](staged_redaction_counted_twice.md)
+- [`restore --check` passed a restore that was then refused](check_passes_refused_restore.md)
 
 ## An error took the wrong path
 
@@ -906,6 +971,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [Calls that were given up were logged as unhandled errors](unhandled_error_of_cancelled_round.md)
 - [One unreadable file held up an abandoning move](unreadable_file_holds_up_salvage.md)
 - [One result ended the worker](worker_dies_of_one_result.md)
+- [A mirror that lacked its variables stopped the nodes](mirror_without_credentials.md)
 
 ## An earlier release had stored or meant something else
 
