@@ -27,7 +27,8 @@ minute after it was whole. So 2 billion chunks need 215 GB at rest and up to 415
 | --- | --- |
 | One machine, and 100 million chunks | The fallback. It is a twentieth of the target |
 | A build with no write backups | It would not be the product, and recovery records alone would take 10 to 17 GB |
-| **MinIO on 20 machines, each object on two, with no parity** | Chosen. They run nothing else |
+| MinIO on 20 machines, each object on two, with no parity | Built first. It seems to have lost objects in a rehearsal (below) |
+| **MinIO on 40 small machines, in sets of four with its default parity** | Chosen. They run nothing else |
 
 Each request then takes several round trips between those machines, so `blocked` will probably miss 100 ms for that reason alone.
 
@@ -45,8 +46,8 @@ A server has 8 cores, 33 GB of memory and 24 GB of free disk. The figures a chun
 | The same on cores that are half as fast (E) | | 41 min | 21 min | |
 | The same, by the recovery log's pace (E) | 90 bytes | 25 min | 13 min | 30 writes of 4 MB a second |
 
-The servers, six loaders of 8 cores, a judge of 4 and the bucket's 20 of 3 make 472 cores, or 7.9 core-hours a minute. So 900 core-hours last 114 minutes.
-Starting takes 7 (E), summaries and settling 12, three rounds 8 each, the lost zone 21, and the results 3. With 12 minutes between the steps, that leaves 35 for the records.
+The servers, six loaders of 8 cores, a judge of 4 and the bucket's 40 of 2 make 492 cores, or 8.2 core-hours a minute. So 900 core-hours last 110 minutes.
+Starting takes 7 (E), summaries and settling 12, three rounds 8 each, the lost zone 21, and the results 3. With 8 minutes between the steps, that leaves 35 for the records.
 
 **So 2 billion probably does not fit, and about 1 billion does.** The run begins with 2 billion, and its forecast decides after four minutes. If that stops it,
 it begins again with as many as load in 25 minutes. The servers, shards, tenants, rates and burst stay. With 1 billion a server's files fit in its page cache, which flatters searches and starts.
@@ -67,8 +68,12 @@ which is 59 cores. A third of that falls on six machines.
 ## The rehearsal
 
 Seven nodes and two spares as processes, 12 shards, a million chunks, two loaders and MinIO as four processes went through the load and all four rounds, with `efface chaos` beside them.
-The restart and the lost zone were repeated with the default `evict_after_s`. Nothing leaked or was lost, and chaos passed. No round was valid: the cores were shared with
-far more work than they could do. It showed that the load's watchers ended with the first loader, and not the last.
+Nothing leaked or was lost, and chaos passed. No round was valid: the cores were shared with far more work than they could do.
 
-Not rehearsed: 45 nodes, 50,000 tenants, 15 replacements at once, a bucket of 20, the forecasts' stopping a load, and anything across real links.
+The restart and the lost zone were repeated with the default `evict_after_s`, and chaos passed again. During that lost zone the machine's load average passed 700, the bucket
+did not answer for minutes, and 26 writes or erasures were never acknowledged. **The nodes then found the bundle's head "lost or an old copy",** took both snapshots for damaged, and mended
+that by themselves. The bucket had no parity then, so an overwrite that reached only one of its two drives would lose the object. That is our guess, and it is not proved.
+If the run shows the same with parity, suspect the product.
+
+Not rehearsed: 45 nodes, 15 replacements at once, a bucket of 40, and anything across real links.
 The table's states are the whole machine's, so on one machine they mean nothing, and only a test with made-up samples has checked them.

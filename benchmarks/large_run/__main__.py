@@ -51,7 +51,7 @@ def pack(kit: Path, minio: Path) -> None:
     metavar="HOST:PORT[/FOLDER]",
     multiple=True,
     required=True,
-    help="One machine, or an even number that share the objects. Several need an empty FOLDER each.",
+    help="One machine, or a multiple of four that share the objects. Several need an empty FOLDER each.",
 )
 @click.option("--spare", "spares", metavar="HOST:PORT", multiple=True, help="One for each server of the last zone.")
 @click.option("--shards", type=_count, default=120)

@@ -10,6 +10,7 @@ import msgspec
 from efface.base.config import layout
 
 BUCKET = "efface"
+BUCKET_SET = 4  # of the bucket's machines share each object
 FOLDER = "cluster"
 SETTINGS = {
     "tls": True,
@@ -52,8 +53,8 @@ class RunPlan(msgspec.Struct, frozen=True):
     def write(self, kit: Path, settings: dict[str, str]) -> None:
         if self.spares and len(self.spares) != len(self.last_zone):
             raise click.UsageError(f"give no --spare, or {len(self.last_zone)}: one for each server of the last zone")
-        if len(self.buckets) > 1 and (len(self.buckets) % 2 or not all("/" in each for each in self.buckets)):
-            raise click.UsageError("give one --bucket, or an even number with a FOLDER each")
+        if len(self.buckets) > 1 and (len(self.buckets) % BUCKET_SET or not all("/" in each for each in self.buckets)):
+            raise click.UsageError(f"give one --bucket, or a multiple of {BUCKET_SET} with a FOLDER each")
         shutil.rmtree(folder := kit / FOLDER, ignore_errors=True)
         # The loader spreads each tenant in advance, over as many shards as it fills.
         sizes = {"spread_at_chunks": max(8_000_000, 2 * self.shard_chunks)}

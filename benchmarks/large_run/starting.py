@@ -12,7 +12,7 @@ import msgspec
 import psutil
 import uvloop
 from machine import EFFACE, Machine, until
-from run_plan import BUCKET
+from run_plan import BUCKET, BUCKET_SET
 from samples import FACTS, Facts
 
 from efface.base.errors import Unavailable
@@ -87,8 +87,8 @@ def _start_bucket(machine: Machine) -> None:
     # By default it keeps deleted objects for five minutes, and those of a full load would fill its disk.
     options = {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_API_DELETE_CLEANUP_INTERVAL": "10s"}
     if len(drives) > 1:
-        # Each half of an object lies on one machine, with no parity. MINIO_CI_CD allows a folder on the root disk.
-        options |= {"MINIO_ERASURE_SET_DRIVE_COUNT": "2", "MINIO_STORAGE_CLASS_STANDARD": "EC:0", "MINIO_CI_CD": "on"}
+        # With the default parity, an object takes twice its size. MINIO_CI_CD allows a folder on the root disk.
+        options |= {"MINIO_ERASURE_SET_DRIVE_COUNT": str(BUCKET_SET), "MINIO_CI_CD": "on"}
     machine.spawn("bucket", command, None, **options, **login)
 
 
