@@ -177,7 +177,7 @@ class TermStart:
     async def _purge_dropped(self) -> None:
         """Or a start would load the discarded items that were not taken, once the log no longer lists them."""
         for slice_ in self._replica.slices():
-            if slice_.segment_store.has_dropped:
+            if slice_.has_dropped:
                 await purge(slice_, is_urgent=True)
 
     async def _retire_strays(self) -> None:
