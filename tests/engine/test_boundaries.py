@@ -43,6 +43,7 @@ ONLY = {
         "engine/stubs:_append_stubs",
         "engine/stubs:forget",
         "engine/purge:_empty_sparse_files",
+        "engine/rollback:roll_back",
     },
     "segment_store.put": {"engine/slice:admit"},
     "segment_store.put_new": {"engine/slice:admit"},
@@ -78,7 +79,7 @@ def test_only_a_verifier_gives_a_verdict():
 def test_only_writers_read_a_slice_without_a_view():
     modules = {caller.partition(":")[0] for name in ("stored", "copies") for caller in callers_of(f"slice_.{name}")}
     writers = "engine/", "shard/writes/", "shard/jobs/", "shard/spread/", "shard/recovery/", "shard/retention/expiring"
-    assert all(module.startswith(writers) for module in modules)
+    assert all(module.startswith((*writers, "shard/replication/late_merge")) for module in modules)
 
 
 def test_nothing_outside_the_engine_reaches_into_a_slice():

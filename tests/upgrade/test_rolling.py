@@ -111,8 +111,8 @@ class Operator:
         await self.install(0, NEW)
         await self.install(1, NEW)
         assert self.status(0).behind == ["n3"]
-        for node, named in (0, "waits for n3:"), (2, "waits for the node that answered"):
-            with self.client_of(node) as client, pytest.raises(Refused, match=named) as refusal:
+        for node in 0, 2:
+            with self.client_of(node) as client, pytest.raises(Refused, match="waits for n3:") as refusal:
                 client.finish_upgrade()
             assert (refusal.value.status, refusal.value.code) == (409, "nodes_behind")
         await self.install(2, NEW)

@@ -427,7 +427,7 @@ def test_no_recovery_makes_a_backup_look_like_the_original(is_in_place):
                 world.machines[name].start()
             await asyncio.sleep(10)
             with pytest.raises(Unavailable, match="trust-backup"):
-                await world.ask("recover", node="n7")
+                await begin(world, "n7")
             await asyncio.sleep(30)
             assert store.objects[TAIL] == tail
         for name in LOST:

@@ -1,6 +1,7 @@
 """etcd goes back in time, which is outside the failure model. No tombstone may be lost even so."""
 
 import asyncio
+import copy
 from functools import partial
 
 import pytest
@@ -47,8 +48,9 @@ async def lose_an_erasure_while_a_node_lags(clients, sees_bundle: bool = False) 
     logs = [world.machines[name].ends[Address(name, "log")].process for name in ("n1", "n2")]
     async with Faults(clients).down(world.machines["n3"]):
         mounts = world.machines["n3"].mounts
-        if not sees_bundle:  # which would show it that it lags, so it is given an old copy
-            mounts[world.config.settings.bundle_path] = bundle_store(world).copy()
+        if not sees_bundle:  # which would show it that it lags, so its volume is rolled back
+            mounts[world.config.settings.bundle_path] = old = copy.copy(bundle_store(world))
+            old.objects = dict(old.objects)
         await clients.erase(erased)
         await asyncio.sleep(5)
         for log in logs:
