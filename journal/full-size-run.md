@@ -75,5 +75,9 @@ did not answer for minutes, and 26 writes or erasures were never acknowledged. *
 that by themselves. The bucket had no parity then, so an overwrite that reached only one of its two drives would lose the object. That is our guess, and it is not proved.
 If the run shows the same with parity, suspect the product.
 
-Not rehearsed: 45 nodes, 15 replacements at once, a bucket of 40, and anything across real links.
+With parity, a start, a load that its forecast stopped, a second plan and its load went through. **The one round did not:** other work had saturated the machine's disk,
+the bucket stopped answering, and we ended it. The load average reached 12,000 and fell as we stopped our programs, so it was probably MinIO's threads
+waiting for the disk, as the 700 may have been. A slow disk under the bucket could do the same in the run.
+
+Not rehearsed: a whole round with parity, 50,000 tenants, 45 nodes, 15 replacements at once, a bucket of 40, and anything across real links.
 The table's states are the whole machine's, so on one machine they mean nothing, and only a test with made-up samples has checked them.
