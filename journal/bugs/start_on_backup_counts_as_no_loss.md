@@ -16,3 +16,6 @@ waits for the missing node's merge, and is paused only if that node is revoked.
 **Test.** `test_consequences_of_losses.py`.
 
 **Cost.** It counts as a loss even if only the bundle was a copy, and so does a later move of such a cluster. After a start with a bare majority, a run of retention gets 503 until the other nodes are back.
+
+**A fault of this fix,** which a tester (a model) found with `move_after_backup_counts_as_loss`. The tail said only that some adoption had been on the operator's word, so every later move
+counted as a loss too. It now lists the adoptions since that one (`test_a_move_after_a_start_on_a_backup_is_no_second_loss_and_hides_no_first`).

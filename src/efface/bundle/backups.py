@@ -46,6 +46,8 @@ async def require_original(bundle: Bundle, position: int) -> None:
 async def adopt(bundle: Bundle, tail: Tail, is_trusted: bool) -> bool:
     """False if a running node has just rewritten it."""
     marked = replace(tail, adoption=secrets.token_hex(8), is_trusted_copy=tail.is_trusted_copy or is_trusted)
+    if tail.is_trusted_copy:
+        marked = replace(marked, since_trust=() if is_trusted else (*tail.since_trust, tail.adoption))
     try:
         await bundle.swap(marked)
     except Conflict:

@@ -12,7 +12,7 @@ import hashlib
 import secrets
 from collections.abc import AsyncIterator, Callable
 from functools import cached_property
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 from cryptography.exceptions import InvalidTag
@@ -23,6 +23,7 @@ from msgspec.structs import astuple, replace
 
 from efface.base.config.layout import Credentials
 from efface.base.config.settings import NodeConfig
+from efface.base.versions import since
 from efface.bundle.copies import Damaged, either, is_twice, twice
 from efface.bundle.sealing import seal, unseal
 from efface.bundle.stores.objects import ANCHOR, ArchiveError, Conflict, Identity, ObjectStore, Stored, fetch
@@ -68,6 +69,11 @@ class Tail(Struct, frozen=True):
     is_trusted_copy: bool = False  # one of those times, they did so on the operator's word
     reached: int = 0  # the last generation that its entries begin. The recovery log's runs of earlier ones are void
     tag: str | None = None  # of the object that it was read from
+    # The earlier adoptions, from the last that was on the operator's word. A log with one of them has that loss.
+    since_trust: Annotated[tuple[str, ...], since(8, is_hint=True)] = ()
+
+    def is_unlogged_backup(self, logged_adoption: str) -> bool:
+        return self.is_trusted_copy and logged_adoption not in (self.adoption, *self.since_trust)
 
 
 class _Label(Struct, array_like=True, frozen=True):

@@ -83,6 +83,24 @@ def test_each_way_of_going_back_has_all_the_consequences_and_a_move_has_none(way
     run()
 
 
+@pytest.mark.parametrize("has_run_between", [False, True])
+@simulated()
+async def test_a_move_after_a_start_on_a_backup_is_no_second_loss_and_hides_no_first(shop, has_run_between):
+    await begin(shop)
+    if has_run_between:
+        await trust_backup(shop)
+        await shop.store(record("later", "text"))
+        await shop.ask("put_retention", rt.PutRetention(rules=[rt.Rule(field="at", after_days=1)]))
+    else:
+        stop_all(shop)
+        put_back(shop.bundle, shop.bundle.objects)
+        need(await backups.trust(Bundle.of(shop.world.config, shop.bundle)), "a copy")
+    for _ in range(2):
+        await move(shop)
+        await shop.store(record("later", "text"))
+        assert (await shop.ask("get_retention")).paused != has_run_between
+
+
 @simulated()
 async def test_a_start_on_a_backup_gives_no_version_again_that_the_lost_history_may_have_given(shop):
     await shop.store(record("r", "first"))

@@ -57,10 +57,10 @@ class Provenance:
 
     def see(self, tail: Tail) -> None:
         has_started_blind, self._has_seen = not self._has_seen and self._adoption_at_start is not None, True
-        if has_started_blind and tail.is_trusted_copy and tail.adoption != self._adoption_at_start:
+        if has_started_blind and tail.is_unlogged_backup(self._adoption_at_start or ""):
             raise Reboot("the node has started on a backup, and must log that with its start")
         if tail.adoption not in ("", self._state.bundle.adoption):
-            self._adopted = c.BundleAdopted(tail.adoption, tail.is_trusted_copy)
+            self._adopted = c.BundleAdopted(tail.adoption, tail.is_unlogged_backup(self._state.bundle.adoption))
             self._seen.notify()
             self._env.notices.warning(
                 COPIED,
