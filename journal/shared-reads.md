@@ -40,5 +40,9 @@ largest shards off beyond that. A shard with over 32 MB reads by itself. Entries
 A recorder that falls silent during a read costs 5 s, as before. One whose link to the bucket hangs costs 10 s at the fence, in place of 5 s, and up to
 120 s after it. A check of a replica's last commit reads the manifest twice. The log process may hold 512 MB more for a minute.
 
+**A bug that the names caused,** found by a tester (a model). The entry that finishes the upgrade was itself in a segment with a position, which 0.4.0
+does not list. Until the tail had that entry, 0.4.0's `restore` did not refuse, and served a person who had just been erased. Now a segment gets a position only if
+each of its runs begins after that entry. That costs one decoding for each run (`test_the_earlier_release_can_find_the_entry_that_finishes_the_upgrade`).
+
 **Left.** Until the upgrade to version 8 is finished, names have no position, so each starting node reads all runs. Each still lists the folder once.
 A late entry may still be written by all nine voters, though each has only eight writes under way.

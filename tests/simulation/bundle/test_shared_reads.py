@@ -8,9 +8,13 @@ import pytest
 
 from efface.base.net.rpc import Address
 from efface.base.tasks import attempt_all
-from efface.bundle.recovery_log import segments
+from efface.base.versions import SPOKEN
+from efface.bundle.recovery_log import reading, segments
 from efface.bundle.recovery_log.gate import FOLDER
+from efface.bundle.recovery_log.segments import Run
 from efface.bundle.stores.objects import ArchiveError
+from efface.bundle.tail import Bundle
+from efface.cluster.control import commands as c
 from efface.cluster.recording import calls
 from tests.set_up import need
 from tests.simulation.bundle.test_recovery_records import manifests_of
@@ -18,6 +22,7 @@ from tests.simulation.loop import current
 from tests.simulation.mirror_faults import place_away
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
+from tests.simulation.upgrades.test_versions import finish, install
 from tests.simulation.world import PREVIOUS
 
 SHARDS = 12
@@ -146,6 +151,18 @@ async def test_a_node_that_starts_reads_only_the_segments_that_the_tail_lacks(sh
 async def test_the_earlier_release_can_find_each_segment(shop):
     await lengthen_log(shop, erases=True)
     assert all(name.count("-") == 2 for name in segments.own(shop.bundle.objects))
+
+
+@simulated(**IN_BUCKET, speaks=PREVIOUS)
+async def test_the_earlier_release_can_find_the_entry_that_finishes_the_upgrade(shop):
+    await shop.store(record("r", "text"))
+    await install(shop.clients, SPOKEN)
+    await finish(shop.world)
+    await shop.erase("ada")
+    bundle = Bundle.of(shop.world.machines["n1"].config, shop.bundle)
+    names = [name for name in await reading.control_names(shop.bundle) if name.count("-") == 2]
+    runs = [run async for _, opened in reading.read(bundle, names) for run in opened.records if type(run) is Run]
+    assert any(c.decode(raw).format == SPOKEN.newest for run in runs for raw in run.entries)
 
 
 @simulated(**IN_BUCKET)

@@ -14,8 +14,9 @@ from efface.base.tasks import now_s, together
 from efface.bundle.recovery_log import gate as gates
 from efface.bundle.recovery_log import segments
 from efface.bundle.recovery_log.gate import GATE, Gate
-from efface.bundle.recovery_log.segments import CONTROL, Record
+from efface.bundle.recovery_log.segments import CONTROL, Record, Run
 from efface.bundle.stores.objects import ArchiveError, Conflict, Stored, takes_any_writer
+from efface.cluster.control import commands as c
 from efface.cluster.recording.needs import Needs
 from efface.cluster.recording.places import Place
 
@@ -57,6 +58,12 @@ class _Segment(NamedTuple):
     begun_s: float
     frames: int = 0
     size: int = 0
+
+
+def _follows_upgrade(run: Run) -> bool:
+    """Version 7 lists no name with a position. It must find each entry through the one that it refuses."""
+    first = c.decode(run.entries[0]) if run.entries else None
+    return first is not None and first.format >= 8 and not any(type(each) is c.SetVersion for each in first.commands)
 
 
 class Writer:
@@ -163,7 +170,8 @@ class Writer:
         if not self._is_open:
             await self._place.open()
         needs = Needs.of(batch.records)
-        last = max((end.position for end in needs.ends), default=0) if self._place.control.state.version >= 8 else 0
+        runs = [record for record in batch.records if isinstance(record, Run)]
+        last = max((run.last for run in runs), default=0) if all(map(_follows_upgrade, runs)) else 0
         names = await self._create(batch.mask, segments.frame(self._bundle, 0, batch.records), last)
         self.written |= dict.fromkeys(names, needs)
         while len(self.written) > REMEMBERED:
