@@ -15,3 +15,8 @@ matches by its digits. After the match, a request asks what a preview of each ma
 
 **Cost.** An address takes 48 bytes in place of 16, and a number about 150. In a tenant with aliases a request makes two more calls, and a preview one.
 Aliases that 0.4.0 has stored lack the new digests until they are sent again.
+
+**The first fix made a stranger near.** A tester (a model) gave her the alias +44 20 7946 0958, and `--include-near` erased the subject +1 207 946 0958.
+Subjects were compared with her aliases by the key that finds mentions, which has no country code. Now a number's near forms must meet too. Their digests lie among her `ids`,
+so they are logged with her erasure, and a number takes about 50 bytes more. A hold on her still takes an id that is the bare key, which errs towards keeping.
+The test is `test_a_number_is_near_her_alias_only_if_no_country_code_differs`.

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from efface.base.digests import DIGEST_BYTES, Digests, united, unpack
-from efface.base.near import near_forms, sought_in_text
+from efface.base.near import forms_of, near_forms, sought_in_text
 from efface.base.phones import in_ascii
 from efface.base.spellings import SubjectMatch, address_of, fold
 
@@ -25,7 +25,7 @@ class AliasDigests(NamedTuple):
     exact: bytes = b""  # by which a request matches her
     near: bytes = b""  # of their near forms
     sought: bytes = b""  # as subjects: the addresses and numbers' keys, by which mentions are tagged
-    ids: bytes = b""  # as subjects: all their other spellings
+    ids: bytes = b""  # as subjects: all their other spellings. With `number_digests`, which are nobody's id
 
     @classmethod
     def of(cls, digests: Digests, tenant: bytes, match: SubjectMatch, aliases: Iterable[str]) -> "AliasDigests":
@@ -38,6 +38,7 @@ class AliasDigests(NamedTuple):
             ids.update(digests.of(tenant, "subject", each) for each in (fold(alias, match), contact_in(alias)) if each)
             if mention := sought_in_text(alias):
                 sought.add(digests.of(tenant, "subject", mention))
+            ids.update(number_digests(digests, tenant, alias, near_forms(alias)))
         return cls(*(b"".join(sorted(part)) for part in (exact, near, sought, ids - sought)))
 
     @classmethod
@@ -87,6 +88,12 @@ def alias_digest(digests: Digests, tenant: bytes, alias: str) -> bytes:
 
 def alias_digests(digests: Digests, tenant: bytes, alias: str) -> list[bytes]:
     return [digests.of(tenant, "alias", each) for each in spellings(alias)]
+
+
+def number_digests(digests: Digests, tenant: bytes, name: str, forms: Iterable[str]) -> list[bytes]:
+    """Of these forms, if the name is a number. They tell the countries apart whose numbers are sought by one key."""
+    is_number = sought_in_text(name, its := forms_of(name)) == its.key
+    return [digests.of(tenant, "near", form) for form in forms] if is_number else []
 
 
 def dotted_digest(digests: Digests, tenant: bytes, address: str) -> bytes:

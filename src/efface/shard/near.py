@@ -6,10 +6,11 @@ from itertools import islice
 from typing import ClassVar
 
 from efface.api.limits import LEFT_LISTED
+from efface.base.aliases import number_digests
 from efface.base.digests import DIGEST_BYTES, unpack
 from efface.base.hidden_records import hidden_key
 from efface.base.items import Head, Kind
-from efface.base.near import near_forms, sought_in_text
+from efface.base.near import near_forms, sought_forms, sought_in_text
 from efface.base.tasks import paced, paced_by
 from efface.engine.view import View
 from efface.shard import calls
@@ -105,7 +106,13 @@ async def _filed_under(view: View, aliases: bytes) -> list[str]:
                 seen.update(unpack(head.subjects))
                 names = view.get_subjects(head.key)
                 found += (name for name in names if (sought := sought_in_text(name)) and digest(sought) in wanted)
-    return found
+    return [name async for names in paced(found, READS_A_STEP) for name in names if not _is_foreign(view, name, wanted)]
+
+
+def _is_foreign(view: View, name: str, aliases: set[bytes]) -> bool:
+    """Whether it is a number that shares only its key with the aliases, as one of another country does."""
+    forms = number_digests(view.context.env.digests, view.tenant, name, sought_forms(name))
+    return bool(forms) and aliases.isdisjoint(forms)
 
 
 def alias_owners(view: View, alias: bytes) -> Iterator[tuple[bytes, str]]:

@@ -157,3 +157,19 @@ async def test_whoever_is_filed_under_her_other_alias_or_shares_it_is_near_and_s
     assert (await dry_run(shop, ada, tenants=[shop.name])).near == 3
     assert (await shop.ask("create_request", erasure())).near == 4
     assert await shop.found("text") == sorted([*filed, "sister", "stranger"])
+
+
+@pytest.mark.parametrize(
+    ("hers", "near"),
+    [
+        (NUMBER, ["+442079460958", "020 7946 0958"]),
+        ("+44 (0)20 7946 0958", ["+442079460958", "020 7946 0958"]),
+        ("020 7946 0958", ["+1 207 946 0958", "+442079460958", "020 7946 0958"]),
+    ],
+)
+@simulated(nodes=1)
+async def test_a_number_is_near_her_alias_only_if_no_country_code_differs(shop, hers, near):
+    await shop.store(*(record(who, "text", who=who) for who in ("+1 207 946 0958", "+442079460958", "020 7946 0958")))
+    await alias(shop, "u1", hers)
+    assert await near_of(shop, "u1") == near
+    assert (await dry_run(shop, "u1", tenants=[shop.name])).near == len(near)
