@@ -49,4 +49,4 @@ in ms for each call. Two earlier pairs of runs agreed, but for stalls of seconds
 | A preview of somebody in a held record | 13 to 14 | 16 to 18 |
 | His deferral, with the deletion of his artifacts | 37 to 39 | 55 to 60 |
 | 5,000 deferrals in one call, once | 861 | 1,317 |
-| A deletion beside a hold and a custodian, which [is now dated](holds.md#outside-rows) | 25 to 27 | 46 to 48 |
+| A deletion beside a hold, which [is now dated](holds.md#outside-rows) | 25 to 27 | 46 to 48 |

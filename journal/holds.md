@@ -71,7 +71,7 @@ Erasures and redactions have positions in the log. A deletion had none.
 | Put a hold in force only once each purger has read its store | A purger that is down would make every hold fail, and a row that is written later is still unread. |
 | Compare the marker's `deleted_ms` with the hold's time | That clock is coarse, and may lose time. |
 | Store the log's position in the marker | It was built first. An erasure takes the marker's body, and a restore loses it. Guessing from the row's key was then wrong in both directions. |
-| **Let the newest hold guard a digest that stands for the deletion** | It needs no new format. It costs an entry for each call that deletes, only in a tenant with both a hold and a custodian. |
+| **Let the newest hold guard a digest that stands for the deletion** | It needs no new format. It costs an entry for each call that deletes, only in a tenant with a hold. |
 
 [Ending guards](ending-guards.md) has what became of the flat set of guards.
 

@@ -35,6 +35,8 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A cluster of two stops when its first node's disk is swapped](open/first_of_two_never_returns.md)
 - [A copy that did not end, and calls that were held with no fault](open/stalls_seen_once.md)
 - [A starved node delays its shards' writes](open/starved_node_delays_writes.md)
+- [A hold keeps the unread row of somebody who was erased before it](open/later_hold_keeps_row_of_erased.md)
+- [Under a hold, erasures wait for a retired custodian's table](open/retired_custodian_stops_cascades.md)
 - [A sweep fixes the unit of a record's revisions, and the source's writes are dropped](open/takeover_bars_first_import.md)
 - [After a restore, a registration does not list a lost subject again](open/registration_after_restore_drops_subject.md)
 - [A fast clock makes a restore ask for too few writes](open/fast_clock_misdates_lost_writes.md)

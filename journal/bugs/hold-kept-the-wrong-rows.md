@@ -11,5 +11,8 @@ erasure of the tenant waited for the release. The other way round, a held person
 
 **Tests.** `tests/simulation/outside_stores/test_rows_under_holds.py`.
 
-**Cost.** In a tenant with both a hold and a custodian, a call that deletes records waits for one entry of the log, which keeps a digest for each.
+**Cost.** In a tenant with a hold, a call that deletes records waits for one entry of the log, which keeps a digest for each.
 A purger of 0.4.0 keeps the hidden row as a fault.
+
+**One more order,** which a tester (a model) found with `first_sweep_deletes_held_row`. A deletion was dated only if the tenant had a custodian then, so its first
+custodian's sweep deleted a held row. Every deletion under a hold is now dated, and the last test in that file shows it. One that 0.4.0 made has no date, and counts as older than every hold.

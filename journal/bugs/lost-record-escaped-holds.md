@@ -16,3 +16,8 @@ A hold also counts a lost record as matched, and refuses its `merge` and a late 
 
 **Cost.** A marker for each lost impersonal record, until it is sent again. After a loss, a request makes two more queries for each id in each tenant.
 A record that never had a subject, and that 0.4.0 has restored, has left no trace for a hold to find.
+
+**A fifth history,** which a tester (a model) found with `lost_revived_record_is_deleted`: a redacting deletion and then a write, both after the snapshot.
+The replay made no marker under any key that a redaction had given, and the log showed only the deletion. So a new deletion passed the hold, and the text got `stale`.
+The replay now marks a write that has followed a redacting deletion as lost, since no build awaits that key. The tests run this history too.
+A record that 0.4.0 has restored in this state has no marker, so send it again before any deletion.

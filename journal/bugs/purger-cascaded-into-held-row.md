@@ -11,7 +11,17 @@ The purger deleted that ticket for his erasure, and PostgreSQL took her comment 
 If so, its own row is a fault, or stays hidden if only a deletion condemns it. A row with no keys may be anybody's, so under any hold it counts as held until its
 own purger has read it. Refusing every such cascade under a hold would have stopped the erasures of people whom no hold concerns.
 
-**Test.** The last in `tests/outside/test_held_rows.py`.
+**Tests.** `tests/outside/test_held_rows.py`, from `test_no_deletion_cascades_to_a_held_row_of_another_table` on.
 
 **Cost.** Two queries of the catalog for each page with deletions. If a cascade reaches a custodian's table, one more query for each foreign key, and a call to the gate,
 whose reply has the new field `held`. It does not see what a trigger deletes, a row of another tenant, or one that is added between the look and the deletion.
+
+**Four faults in that fix,** which a tester (a model) found:
+
+- `cascade_check_fails_on_collations`. The look joined with a bare `=`, which fails between two collations, and that ended each pass, even with no hold.
+  It now uses the foreign key's operators and the parent's collations. A table that still cannot be queried counts as unread.
+- `cascade_takes_lost_held_row` and `cascade_takes_held_row_with_tickets_key`. The gate asked the holds only about allowed keys. A lost record's key is refused, and so is
+  an erased ticket's on a held person's comment. Under a hold, a row with any refused key is now left to its own purger, which costs the parent's purger a pass.
+  If that purger keeps the row, or two rows cascade to each other, the parent waits for the release. The look still misses a person whom only the row names, if all its keys are allowed.
+- `retired_custodian_stops_erasures_under_hold`. A retired custodian leaves its trigger, so erasures waited for a purger that would never come. A tenant's only custodian
+  now waits for no other. [With more custodians the bug is open](open/retired_custodian_stops_cascades.md).

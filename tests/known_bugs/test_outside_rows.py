@@ -7,6 +7,7 @@ from efface.outside import Fields, Purger
 from efface.outside.memory import MemoryStore
 from efface.outside.store import StoreError
 from tests.known_bugs.marks import known_bug
+from tests.outside.test_held_rows import tickets_and_comments
 from tests.set_up import need
 
 UNIX_S = 1_790_000_007
@@ -43,3 +44,25 @@ def test_a_row_that_was_made_from_an_impersonal_record_is_no_fault(client, tenan
     client.put_records(tenant, records)
     sources = [{"id": each.id, "subjects": each.subjects} for each in records]
     assert not sweep({"answer": {"sources": sources}}, sources="sources")
+
+
+@known_bug("retired_custodian_stops_cascades")
+def test_no_erasure_waits_for_a_retired_custodian_beside_two_others(cluster):
+    with tickets_and_comments(cluster) as (client, name, db, tickets, _):
+        client.retire_custodian(f"{name}-comments", abandon=True)
+        cache = MemoryStore({}, Fields(tenant=name, record="id", subjects=("person",)))
+        client.put_custodian(f"{name}-cache", [name], store=cache.fingerprint)
+        db.execute("INSERT INTO comments VALUES ('T-1', 'bob')")
+        client.put_hold(name, "LIT-1", "zed")
+        client.erase(name, "bob")
+        assert not tickets.run_once(check=True).fault
+
+
+@known_bug("later_hold_keeps_row_of_erased")
+def test_an_unread_row_goes_with_a_person_who_was_erased_before_the_hold(client, tenant, sweep):
+    client.put_records(tenant, [Record("T-0", ["bob"], [Chunk("Hello")])])
+    client.erase(tenant, "bob")
+    client.put_hold(tenant, "LIT-1", "ann")
+    sweep(rows := {"row": {"ticket": "T-1", "from": "bob", "to": "ann"}}, record="ticket", subjects=("from", "to"))
+    client.release_hold(tenant, "LIT-1")
+    assert not rows

@@ -1,5 +1,7 @@
 """A purger meets a legal hold."""
 
+from contextlib import contextmanager
+
 import pytest
 
 from efface.client import Client, Deferred
@@ -66,3 +68,57 @@ def test_no_deletion_cascades_to_a_held_row_of_another_table(cluster, keys):
         assert not db.execute("SELECT FROM tickets, comments").rowcount
         for table in "tickets", "comments":
             client.retire_custodian(f"{name}-{table}")
+
+
+@contextmanager
+def tickets_and_comments(cluster, ticket="text", reference="text"):
+    """Yields a client, the tenant, the database and both purgers. Bob has a ticket, which is its comments' record."""
+    with servers.postgres() as server, rigs.new_database(server) as (url, db), Client(cluster.client_toml) as client:
+        db.execute(f"""
+            CREATE TABLE tickets (id {ticket} PRIMARY KEY, person text);
+            CREATE TABLE comments (id {reference} PRIMARY KEY REFERENCES tickets ON DELETE CASCADE, person text);
+            INSERT INTO tickets VALUES ('T-1', 'bob')
+        """)
+        name, purgers = Operator(cluster, client).name, []
+        for table in "tickets", "comments":
+            (store := PostgresTable(url, table, Fields(tenant=name, record="id", subjects=("person",)))).prepare()
+            client.put_custodian(f"{name}-{table}", [name], store=store.fingerprint)
+            purgers.append(Purger(client, f"{name}-{table}", store))
+            purgers[-1].run_once()
+        try:
+            yield client, name, db, *purgers
+        finally:
+            for custodian in client.custodians():
+                if custodian.name.startswith(f"{name}-"):
+                    client.retire_custodian(custodian.name, abandon=True)
+
+
+def test_a_cascade_is_followed_between_columns_of_different_collations(cluster):
+    with tickets_and_comments(cluster, 'text COLLATE "C"', 'text COLLATE "POSIX"') as (client, name, db, tickets, _):
+        client.put_hold(name, "LIT-1", "ann")
+        client.erase(name, "bob")
+        assert not tickets.run_once(check=True).fault
+        assert not db.execute("SELECT FROM tickets").rowcount
+
+
+@pytest.mark.parametrize("author", ["ann", "bob"])
+def test_under_a_hold_a_row_with_a_refused_key_is_left_to_its_own_purger(cluster, author):
+    with tickets_and_comments(cluster) as (client, name, db, tickets, comments):
+        client.put_hold(name, "LIT-1", "ann")
+        db.execute(f"INSERT INTO comments SELECT id, '{author}', efface_keys FROM tickets")
+        client.erase(name, "bob")
+        for purger in tickets, comments, tickets:
+            purger.run_once(check=True)
+        left = [db.execute(f"SELECT FROM {table}").rowcount for table in ("tickets", "comments")]
+        assert left == [author == "ann"] * 2
+
+
+@pytest.mark.parametrize("keys", ["NULL", "efface_keys"])
+def test_no_erasure_waits_for_the_purger_of_a_retired_custodian(cluster, keys):
+    with tickets_and_comments(cluster) as (client, name, db, tickets, _):
+        client.retire_custodian(f"{name}-comments", abandon=True)
+        db.execute(f"INSERT INTO comments SELECT id, 'bob', {keys} FROM tickets")
+        client.put_hold(name, "LIT-1", "zed")
+        client.erase(name, "bob")
+        assert not tickets.run_once(check=True).fault
+        assert not db.execute("SELECT FROM tickets").rowcount

@@ -48,8 +48,8 @@ class Verdicts(Reply, omit_defaults=True):
 
     `partial`: a shard did not answer, so some keys are refused, or missing from `erased`, only for now.
     `known` lists the other refused keys whose record the tenant has had, and `ended` those of them that are from
-    before a deletion, after which it was written again. `held` lists the allowed keys that a legal hold keeps, and in a
-    tenant with a hold any text that is no key."""
+    before a deletion, after which it was written again. `held` lists the keys whose record a legal hold keeps, and in a
+    tenant with a hold and several custodians all that are refused."""
 
     allow: list[bool]
     erased: list[int]

@@ -1,6 +1,6 @@
 """The records that lived until a loss took them. Their sources and outside rows still have them.
 
-    a marker that `is_lost`        the snapshot lacked the record (shard/recovery/replay.py)
+    a marker that `is_lost`        the snapshot lacked the record, or its redacting deletion (shard/recovery/replay.py)
     a marker that is `undone`      the snapshot had it deleted, and a later write had brought it back
     no marker, a redaction's key   whatever awaits a lost redaction knows it by its absence, so it must get no marker
     no marker, logged subjects     it began as impersonal, and 0.4.0 restored it

@@ -18,13 +18,17 @@ SELECT min(attname::text) FROM pg_trigger JOIN pg_attribute ON (attrelid, attnum
 WHERE {_OURS} AND tgrelid IN {TREE}
 """
 _NAME = "(SELECT ARRAY[nspname, relname]::text[] FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = {})"  # noqa: E501
-_COLUMNS = """ARRAY(
-    SELECT attname::text FROM unnest({1}) WITH ORDINALITY c(number, place)
-    JOIN pg_attribute ON (attrelid, attnum) = ({0}, number) ORDER BY place
+# As the server compares a foreign key: by the key's own operators, and in the collations of the parent's columns.
+_REFERS = """(
+    SELECT string_agg(format(
+        'parent.%I %s OPERATOR(%s.%s) child.%I', p.attname, 'COLLATE ' || nullif(p.attcollation, 0)::regcollation,
+        oprnamespace::regnamespace, oprname, c.attname
+    ), ' AND ') FROM unnest(confkey, conkey, conpfeqop) pair(parent, child, equals)
+    JOIN pg_attribute p ON (p.attrelid, p.attnum) = (confrelid, parent)
+    JOIN pg_attribute c ON (c.attrelid, c.attnum) = (conrelid, child) JOIN pg_operator o ON o.oid = equals
 )"""
 _FOREIGN_KEYS = f"""
-SELECT conrelid, {_NAME.format("conrelid")}, {_COLUMNS.format("conrelid", "conkey")},
-{_NAME.format("confrelid")}, {_COLUMNS.format("confrelid", "confkey")}
+SELECT conrelid, {_NAME.format("conrelid")}, {_NAME.format("confrelid")}, {_REFERS}
 FROM pg_constraint WHERE contype = 'f' AND confdeltype = 'c' AND conparentid = 0
 AND (confrelid = $1 OR confrelid IN (SELECT pg_partition_ancestors($1::oid)))
 """
@@ -43,7 +47,7 @@ class Place(NamedTuple):
 
 
 def cascaded_keys(table: Table, rows: Iterable[Place]) -> dict[str, list[str]]:
-    """By `root`. A row with no keys, or a table that the role may not read, counts as `UNKNOWN_KEY`."""
+    """By `root`. A row with no keys, or a table that cannot be read, counts as `UNKNOWN_KEY`."""
     own = _parts(table)
     found, seen = dict[str, list[str]](), set(level := list(rows))
     while level:
@@ -70,17 +74,16 @@ def _parts(table: Table) -> list[int]:
 def _children(table: Table, own: list[int], parents: list[Place]) -> Iterator[tuple[Place, list[str]]]:
     """Of rows in one part. The keys are empty for a table that has no custodian, and only leads to one."""
     part, roots, ctids = parents[0].part, [each.root for each in parents], [each.ctid for each in parents]
-    for oid, child, columns, parent, referenced in table.run(_FOREIGN_KEYS, part).fetchall():
+    for oid, child, parent, refers in table.run(_FOREIGN_KEYS, part).fetchall():
         if oid in own or not table.ask(_REACHES_CUSTODIAN, oid, own):
             continue
-        column, pairs = table.ask(_KEYS_COLUMN, oid), zip(columns, referenced, strict=True)
+        column = table.ask(_KEYS_COLUMN, oid)
         names: dict[str, Composable] = {"parent": Identifier(*parent), "child": Identifier(*child)}
         names["its_keys"] = Identifier("child", column) if column else SQL("NULL")
-        equal = (SQL("{} = {}").format(Identifier("child", one), Identifier("parent", other)) for one, other in pairs)
         try:
             with table.db.transaction():
-                rows = table.run(_CHILDREN, part, roots, ctids, refers=SQL(" AND ").join(equal), **names).fetchall()
-        except psycopg.errors.InsufficientPrivilege:
+                rows = table.run(_CHILDREN, part, roots, ctids, refers=SQL(refers), **names).fetchall()
+        except psycopg.ProgrammingError:  # as when the role may not read it
             yield from ((each, [UNKNOWN_KEY]) for each in parents)
         else:
             yield from ((Place(*place), (keys or [UNKNOWN_KEY]) if column else []) for *place, keys in rows)

@@ -18,8 +18,9 @@ from efface.outside.store import UNREAD, RowError, Store
 ROUNDS = 8  # for a row that keeps changing
 HALVINGS = 200  # of one page, after which the store evidently objects to most of it
 _CASCADES = (
-    "its deletion would cascade to a row that a legal hold keeps, or may keep since it has no keys or this role"
-    " cannot read it; detach that row, run its purger, grant SELECT on its table, or release the hold"
+    "its deletion would cascade to a row that a legal hold keeps, or may keep since it has no valid keys or this role"
+    " cannot read it; detach that row, run its purger, grant SELECT on its table, drop the trigger efface_refuse_erased"
+    " if that table's custodian is retired, or release the hold"
 )
 
 

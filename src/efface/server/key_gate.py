@@ -56,15 +56,20 @@ class KeyGate:
                         verdicts.ended.append(place)
             verdicts.partial |= is_partial
         if request.with_known and key in self._state.holds.active:
-            verdicts.held = await self._held(key, request.keys, keys, verdicts.allow)
+            verdicts.held = await self._held(key, request.keys, keys, verdicts)
         return verdicts
 
-    async def _held(self, key: bytes, texts: list[str], keys: bytes, allowed: list[bool]) -> list[int]:
-        items = {at: keys[at * KEY_BYTES : at * KEY_BYTES + DIGEST_BYTES] for at, ok in enumerate(allowed) if ok}
+    async def _held(self, key: bytes, texts: list[str], keys: bytes, verdicts: o.Verdicts) -> list[int]:
+        """A row with no allowed key may name anybody. Only its own purger can tell, if the asker has a peer."""
+        erased, has_peer = set(verdicts.erased), len(self._state.outside.of(key)) > 1
+        unerased = (at for at, text in enumerate(texts) if is_key(text) and at not in erased)
+        items = {at: keys[at * KEY_BYTES : at * KEY_BYTES + DIGEST_BYTES] for at in unerased}
         redacted = self._front.tombstones.redactions.records(items.values(), self._state.position)
         ids = {at: redacted.get(item, item) for at, item in items.items()}
         held = await self._front.would_defer(key, list(ids.values()))
-        return [at for at, text in enumerate(texts) if (ids[at] in held if at in ids else not is_key(text))]
+        return [
+            at for at, is_allowed in enumerate(verdicts.allow) if ids.get(at) in held or (has_peer and not is_allowed)
+        ]
 
     async def _digests(self, key: bytes, subjects: list[list[str]]) -> list[bytes]:
         """For each key. They are compared with no tombstone, so a reader cannot learn from them who is erased."""

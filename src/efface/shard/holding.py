@@ -95,7 +95,7 @@ class Holding:
         return {hold: left for hold, left in due.items() if left}
 
     def undated(self, records: list[bytes]) -> Guards:
-        """Before these are deleted from a tenant with outside rows, the log must show that the holds came first.
+        """Before these are deleted, the log must show that the holds came first. A custodian may be added later.
 
         So the newest hold guards a digest that stands for each deletion. That stops no erasure, and outlasts any.
         """

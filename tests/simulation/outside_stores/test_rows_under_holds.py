@@ -104,3 +104,13 @@ async def test_a_held_record_keeps_no_row_from_before_a_redaction_that_came_firs
     await hold(shop)
     await purged(shop, app, erasure)
     assert not app.rows
+
+
+@simulated()
+async def test_the_first_sweep_keeps_a_row_whose_record_was_deleted_after_the_hold(shop):
+    await shop.store(of("r", "bob", revision=1))
+    await hold(shop)
+    await shop.store(s.Record("r", deleted=True, revision=2))
+    (app := await adopted(shop)).write("row", [row_of("r", "ann")], [])
+    await app.purger.run_once(check=True)
+    assert (set(app.rows), await app.shown()) == ({"row"}, set())

@@ -15,7 +15,7 @@ from tests.simulation.policies.test_holds import erase, hold, of, release, statu
 from tests.simulation.policies.test_requests import erasure
 from tests.simulation.scripted import simulated
 
-HISTORIES = "first", "revival", "redaction", "impersonal", "impersonal, restored by 0.4.0"
+HISTORIES = "first", "revival", "redacting deletion", "redaction", "impersonal", "impersonal, restored by 0.4.0"
 
 
 def without_impersonal_markers(items=replay._items):
@@ -29,11 +29,13 @@ async def lose(shop, history, *who):
     """Returns the write that brings the record `r` back."""
     await shop.ask("put_tenant", s.TenantSettings(2))
     await shop.store(of("shared", "ann", "di"))
-    if history in ("revival", "redaction"):
+    if history in ("revival", "redaction", "redacting deletion"):
         await shop.store(of("r", *who, revision=1))
     if history == "revival":
         await shop.store(s.Record("r", deleted=True, revision=2))
     snapshot = await shop.snapshot()
+    if history == "redacting deletion":
+        await shop.store(s.Record("r", deleted=True, revision=2, redact=True))
     if history.startswith("impersonal"):
         await shop.store(of("r", revision=1, impersonal=True))
     await shop.store(lost := of("r", *who, revision=3, redact=history == "redaction"))

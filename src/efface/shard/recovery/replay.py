@@ -217,9 +217,17 @@ def _items(primary: Primary, slice_: Slice, recovery_records: list[RecoveryRecor
         return [
             with_aliases_of(last, _marked_if_undone(first, last, _new_marker(primary, slice_, first, last.subjects)))
         ]
-    # The log has the subjects of a redacted version, and its artifacts await it.
-    is_known = head or slice_.context.door.is_named(last.key)
+    is_known = head or _is_redacted_version(slice_, last.key)
     return [lost_record(last.key, last.subjects, last.had_text)] if last.did is Did.WRITE and not is_known else []
+
+
+def _is_redacted_version(slice_: Slice, key: bytes) -> bool:
+    """The log has its subjects, and its artifacts await it. After a redacting deletion, the log shows no later life."""
+    door = slice_.context.door
+    if not (ids := door.logged.redactions.records([key], slice_.context.state.position)):
+        return False
+    last = door.redactions(slice_.tenant, ids.values()).get(ids[key])
+    return not (last and last.key == key and last.leaves_marker)
 
 
 def _superseded(primary: Primary, slice_: Slice, post: RecoveryRecord, was_deleted: bool) -> list[Item]:

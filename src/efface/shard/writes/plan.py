@@ -184,7 +184,7 @@ class Plan:
         old_keys = {new: old for old, new in self.rekeyed.items()}
         heads = (item.head for item in self.changed.values() if not item.head.deleted)
         due = holding.unguarded({self._id_digest(old_keys.get(head.key, head.key)): head for head in heads}, old_keys)
-        if due or not self._has_outside_rows:
+        if due:
             return due
         markers = (old_keys.get(key, key) for key, item in self.changed.items() if item.head.deleted)
         new = (key for key in markers if key in self._lost or not ((known := self._known[key]) and known.deleted))
@@ -196,7 +196,7 @@ class Plan:
         if not self._holding:
             return ()
         heads = [item.head for item in self.changed.values()]
-        dated = (head.key for head in heads if head.deleted and self._has_outside_rows)
+        dated = (head.key for head in heads if head.deleted)
         return self._holding.kept(head for head in heads if not head.deleted).union(dated)
 
     def unlinked(self, since: int) -> dict[bytes, bytes]:
