@@ -40,3 +40,11 @@ land after the hold's release. So such a refusal is kept back until the deadline
 
 **Cost.** That last row. A copy that the network loses, while its voter answers, now costs 2 s. An appender that is never idle makes
 an eighth fewer entries, each larger. A proposal still lives for 5 s, so from 2.5 s a write some get 503.
+
+**A bug that the patience caused,** found by a tester (a model). An appender whose own link to etcd was slow or dead went on saying that it could append,
+since lost swaps raised its patience and failures never lowered it. Through two sound voters the median erasure took 2.1 s, and after a stall a third of those through one got 503.
+Now a lost swap counts as a prompt one, and a failed append resets the patience. The median is 0.05 s, and none fails. Such a node is still tried between its
+appends, which costs some proposals 0.55 s (`test_an_appender_with_a_bad_link_to_the_store_does_not_keep_the_others_waiting`).
+
+**Left.** If etcd is slow for all, and then for the appender alone, that node wins each swap, since nobody else tries. With a round trip of 2.4 s, erasures take 2.4 to 5 s
+and a few get 503, until the link mends or fails (`tests/known_bugs/test_slow_appender.py`). Letting the next voter try now and then should cure it, and has not been tried.

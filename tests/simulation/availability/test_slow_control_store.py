@@ -2,6 +2,8 @@
 
 import asyncio
 import itertools
+import math
+from types import SimpleNamespace
 
 import pytest
 
@@ -9,6 +11,8 @@ from efface.base.tasks import attempt, attempt_all
 from efface.cluster.control.spacing import UNBROKEN_APPENDS
 from tests.fakes.control_store import MemoryControlStore
 from tests.simulation.control_log.test_proposals import propose
+from tests.simulation.control_log.test_restored_etcd import OUTSIDE_ETCD
+from tests.simulation.etcd import OUTSIDE
 from tests.simulation.plain import record
 from tests.simulation.scripted import simulated, within
 
@@ -57,6 +61,37 @@ async def test_erasures_are_acknowledged_while_each_write_takes_over_two_seconds
     shop.world.etcd_capacity.latency_s = 2.2
     await erase_steadily(shop, list(shop.world.machines), 15)
     assert await erase_steadily(shop, list(shop.world.machines), 20) > 0.85
+
+
+async def longest_erasure_s(shop, link):
+    """Through the other two voters, from 15 s after the appender's link to the store has gone bad."""
+    world = shop.world
+
+    async def erase(number):
+        await asyncio.sleep(number / 4)
+        began_s = world.loop.now_s
+        is_acknowledged = await attempt(shop.through(f"n{2 + number % 2}").try_to_erase(f"p{began_s}"))
+        return world.loop.now_s - began_s if is_acknowledged else math.inf
+
+    def hold_s(sender, to, *_):
+        return 2.4 if (sender.node, to) == ("n1", OUTSIDE) else 0
+
+    await shop.store(record("r", "text"))
+    if "stall" in link:
+        world.etcd_capacity.latency_s = 1.4
+        await attempt_all(map(erase, range(60)))
+        world.etcd_capacity.latency_s = 0
+    if "slow" in link:
+        world.wires.slow_links.append(SimpleNamespace(hold_s=hold_s))
+    else:
+        world.wires.cuts.append(lambda sender, to: (sender.node, to) == ("n1", OUTSIDE))
+    return max((await attempt_all(map(erase, range(240))))[60:])
+
+
+@pytest.mark.parametrize("link", ["slow", "dead after a stall"])
+@simulated(**OUTSIDE_ETCD, etcd_writes_per_s=200)
+async def test_an_appender_with_a_bad_link_to_the_store_does_not_keep_the_others_waiting(shop, link):
+    assert await longest_erasure_s(shop, link) < 1.5
 
 
 @pytest.mark.parametrize("mishap", ["restart", "cut"])

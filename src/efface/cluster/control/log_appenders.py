@@ -46,8 +46,11 @@ class Patience:
 
     def __init__(self, least_s: float, most_s: float) -> None:
         self._least_s, self._most_s = least_s, most_s
+        self.forget()
+
+    def forget(self) -> None:
         self._times_s = deque([0.0], TIMES_KEPT)
-        self.seconds = least_s
+        self.seconds = self._least_s
 
     def note(self, took_s: float) -> None:
         self._times_s.append(took_s)
@@ -101,8 +104,12 @@ class LogAppenders:
     def note_reply(self, took_s: float) -> None:
         """Or the time for which none came. A prompt one shows that the store is slow no longer."""
         if took_s < LATE_S:
-            self._for_replies = Patience(FORWARD_S, PROPOSAL_S)
+            self._for_replies.forget()
         self._for_replies.note(took_s)
+
+    def note_append(self, took_s: float, has_won: bool) -> None:
+        """Only a swap that is won shows the store to be slow. If another node was faster, this one's link may be."""
+        self.for_appends.note(took_s if has_won else 0.0)
 
     def seems_lost_after_s(self, life_s: float) -> float:
         """Of a copy whose voter says that it can append. Unless the store is slow, that leaves time for another way."""
