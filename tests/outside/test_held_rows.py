@@ -95,6 +95,16 @@ def tickets_and_comments(cluster, ticket="text", reference="text"):
 
 def test_a_cascade_is_followed_between_columns_of_different_collations(cluster):
     with tickets_and_comments(cluster, 'text COLLATE "C"', 'text COLLATE "POSIX"') as (client, name, db, tickets, _):
+        db.execute("INSERT INTO comments VALUES ('T-1', 'bob')")
+        client.erase(name, "bob")
+        assert not tickets.run_once(check=True).fault
+        assert not db.execute("SELECT FROM tickets").rowcount
+
+
+def test_under_a_hold_those_collations_hide_no_rows_keys(cluster):
+    with tickets_and_comments(cluster, 'text COLLATE "C"', 'text COLLATE "POSIX"') as (client, name, db, tickets, _):
+        [other] = client.register(name, [{"id": "C-1", "subjects": ["cy"]}])
+        db.execute(f"INSERT INTO comments VALUES ('T-1', 'cy', '{{{other.key}}}')")
         client.put_hold(name, "LIT-1", "ann")
         client.erase(name, "bob")
         assert not tickets.run_once(check=True).fault
