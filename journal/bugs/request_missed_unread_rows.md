@@ -13,3 +13,7 @@ is a late match, and gets an erasure under its reference ([aliases](../aliases.m
 
 **Cost.** Requests share reads of the whole store, and a purger rests nine times as long as one took, up to an hour. Tasks wait while it reads. A purger that is away,
 or a row that it cannot judge, holds up the requests for its tenants, though not their certificates. It needs version 8.
+
+**The first fix let one tenant's row hold up all.** A tester (a model) sent a request for one tenant, which stayed `verifying` because another's row named no subject.
+A read that had left out any tenant did not count. Now it is logged with those tenants, and only requests that name one of them, or all tenants, wait on.
+The purger still repeats the read until the row is mended. The test is `test_a_faulty_row_holds_up_only_the_requests_for_its_tenant`.

@@ -171,7 +171,9 @@ class Custodians(Front):
                     attested.sweep_at, attested.sweep_level = sweep_at, receipt.level
                     attested.unswept = list(map(self.tenant_key, receipt.unswept))
                 elif (read := outside.reads.get(name)) and read.begun_for == token.task and not sweep_at:
-                    attested.read_for = 0 if receipt.remaining or receipt.unswept else token.task
+                    unread = list(map(self.tenant_key, receipt.unswept))
+                    if not receipt.remaining and (read.after < read.last or read.left_out.keys() != set(unread)):
+                        attested.read_for, attested.unread = token.task, unread
         if attested.tasks or attested.sweep_at or attested.stuck or attested.read_for:
             await self._announcer.announce(await self.follower.propose(attested))
         return o.ReceiptOutcomes(list(map(o.ReceiptOutcome, statuses)))

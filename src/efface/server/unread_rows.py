@@ -45,14 +45,15 @@ class UnreadRows(Erasing):
         return owed
 
     def _owing(self, logged: Logged) -> list[str]:
-        stores = logged.request.unread.stores if logged.request.unread else ()
-        return [name for name in stores if self.state.outside.owes_read(name, logged.unread_at)]
+        if (unread := logged.request.unread) is None:
+            return []
+        return [name for name in unread.stores if self.state.outside.owes_read(name, logged.unread_at, unread.tenants)]
 
     async def erase_late_matches(self, key: bytes, records: list[s.Record]) -> None:
         """Before a purger's registrations are stored, so that these get `erased`."""
         if not (reads := self.state.outside.reads) or not self.state.outside.covers(key):
             return
-        after = min(read.after for read in reads.values())
+        after = min(each for read in reads.values() for each in (read.after, *read.left_out.values()))
         match, requests = self.names.match(key), self.tombstones.requests
         names = {name for record in records if _is_swept(record) for name in record.subjects}
         async for some in paced(sorted(names), TARGETS_A_STEP):

@@ -86,3 +86,18 @@ async def test_a_request_that_comes_during_a_read_voids_none_and_gets_the_next(s
     assert waits == [[], ["store"]]
     await finished(shop, app, "DSR-2", may_rest=True)
     assert not app.rows
+
+
+@simulated()
+async def test_a_faulty_row_holds_up_only_the_requests_for_its_tenant(shop):
+    app = await open_store(shop)
+    await shop.store(record("his", "text", who=(ben := "ben@example.org")))
+    app.rows["faulty"] = row("unread") | {"sources": [{"id": "r", "subjects": []}]}
+    await shop.ask("create_request", erasure(ben, id="BOTH", tenants=["tenant", "unread"]))
+    await app.purger.run_once()
+    await shop.ask("create_request", erasure(tenants=["tenant"]))
+    await finished(shop, app)
+    assert (await shop.ask("get_request", id="BOTH")).unread_stores == ["store"]
+    app.rows["faulty"] = row("unread", ben)
+    assert (await finished(shop, app, "BOTH")).tenants == 2
+    assert not app.rows

@@ -28,6 +28,7 @@ class Read(Struct):
     after: int
     last: int
     begun_for: int  # the last of them when the purger was first asked, so that later ones void no read
+    left_out: dict[bytes, int] = {}  # the tenants with a faulty row, each with its own earlier `after`
 
 
 class Abandoned(Struct):
@@ -126,9 +127,12 @@ class Outside(Struct):
         for name in filter(self.custodians.__contains__, stores):
             self.reads.setdefault(name, Read(position - 1, position, position)).last = position
 
-    def owes_read(self, name: str, position: int) -> bool:
-        """For the request at this position."""
-        return name in self.custodians and name in self.reads and self.reads[name].after < position
+    def owes_read(self, name: str, position: int, tenants: tuple[bytes, ...] | None) -> bool:
+        """For the request at this position, which names these tenants or all."""
+        if name not in self.custodians or (read := self.reads.get(name)) is None:
+            return False
+        unread = {tenant for tenant, after in read.left_out.items() if after < position}
+        return read.after < position or bool(unread if tenants is None else unread.intersection(tenants))
 
     def attest(self, command: c.Attested, position: int) -> None:
         if (custodian := self.custodians.get(command.custodian)) and self.accepts(custodian, command):
@@ -137,8 +141,9 @@ class Outside(Struct):
             if custodian.sweep_at == command.sweep_at:
                 custodian.sweep_at = 0
             if (read := self.reads.get(command.custodian)) and read.begun_for == command.read_for:
+                read.left_out = {tenant: read.left_out.get(tenant, read.after) for tenant in command.unread}
                 read.after, read.begun_for, self.read_at = read.begun_for, read.last, position
-                if read.after == read.last:
+                if read.after == read.last and not read.left_out:
                     del self.reads[command.custodian]
 
     def list_lives(self, command: c.ListLives, position: int) -> None:

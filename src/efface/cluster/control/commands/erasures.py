@@ -113,6 +113,7 @@ class Attested(Base):
     unswept: list[bytes] = []  # the tenants that the sweep has left out
     copies: list[str] = []  # the labels of the places that may still hold the store's rows. From version 6
     read_for: Annotated[int, since(8)] = 0  # it has registered every row since the request at this position
+    unread: Annotated[list[bytes], since(8)] = []  # the tenants that this read has left out
 
 
 class LogLowered(Base):
