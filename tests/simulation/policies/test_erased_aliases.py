@@ -10,7 +10,7 @@ from tests.simulation.lineage.test_artifact_subjects import anywhere, asker, is_
 from tests.simulation.lineage.test_kept_meta import keeping, meta_of
 from tests.simulation.plain import record, summary
 from tests.simulation.policies.test_holds import erase, hold, of, release
-from tests.simulation.policies.test_request_matches import NUMBER
+from tests.simulation.policies.test_request_matches import NUMBER, near_of
 from tests.simulation.policies.test_requests import ADA, alias, erasure
 from tests.simulation.scripted import simulated
 from tests.simulation.world import PREVIOUS
@@ -115,3 +115,15 @@ async def test_erasures_and_requests_go_on_without_them_until_the_upgrade_is_fin
         ["reply"],
         {"queue": "billing"},
     )
+
+
+@anywhere
+@simulated(shards=2)
+async def test_whoever_is_filed_under_her_alias_is_still_near_once_she_is_erased(shop, is_remote):
+    await alias(shop, ada := await asker(shop, is_remote), ADA, NUMBER, "crm-7")
+    filed = ["020 7946 0958", ADA, "crm-7"]
+    await shop.store(*(record(who, "text", who=who) for who in (ada, "+1 207 946 0958", *filed)))
+    erased = await shop.erase(ada)
+    assert await near_of(shop, ada) == filed  # when the client looks
+    await shop.certificate(erased)
+    assert await near_of(shop, ada) == filed
