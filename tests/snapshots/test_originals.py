@@ -146,7 +146,8 @@ async def test_a_writers_wrong_clock_makes_no_backup_pass_for_the_original_nor_t
         os.utime(place.path / "swaps", (old_s, old_s))  # nothing has been written for long
         await bundle.swap(await bundle.read())
         backup = (place.path / TAIL).read_bytes()
-        await backups.require_original(bundle, 0) and await place.is_at(place.path)
+        await backups.require_original(bundle, 0)
+        assert await place.is_at(place.path)
     await let_its_clock_pass(FolderStore(place.path.parent), time.time_ns())
     (place.path / TAIL).write_bytes(backup)
     assert not await place.is_at(place.path)
