@@ -19,3 +19,7 @@ waits for the missing node's merge, and is paused only if that node is revoked.
 
 **A fault of this fix,** which a tester (a model) found with `move_after_backup_counts_as_loss`. The tail said only that some adoption had been on the operator's word, so every later move
 counted as a loss too. It now lists the adoptions since that one (`test_a_move_after_a_start_on_a_backup_is_no_second_loss_and_hides_no_first`).
+
+**A second fault,** found with `backup_elsewhere`. Nothing said why retention waited after a start with a bare majority. Status now warns, and the 503 gives the same reason,
+with the missing nodes' names (`test_retention_waits_for_the_node_that_a_bare_majority_lacks_and_is_paused_if_that_is_revoked`).
+The fix had also dropped an `assert` from the test of a writer's wrong clock in `test_originals.py`. That is back, and holds.

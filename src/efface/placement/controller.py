@@ -11,6 +11,7 @@ from efface.base.duties import keep_up
 from efface.base.net.rpc import Address, Call
 from efface.base.parts import in_parts
 from efface.base.tasks import attempt, every, now_s, to_tick_s
+from efface.cluster.control import after_losses
 from efface.cluster.control import commands as c
 from efface.cluster.control.follower import StateFollower
 from efface.cluster.control.local_log import Tombstones
@@ -117,7 +118,7 @@ class Controller:
         changes = plan.changes(state, health.away_s)
         changes = changes or [plan.COMPARING] * (health.balanced_at < self._stirred_at)
         warnings = health.notices(problems=False) + self._ledger.outside.warnings(self._env.wall_ms())
-        warnings += state.retention.warnings(self._env.settings.nightly_at)
+        warnings += state.retention.warnings(self._env.settings.nightly_at) + after_losses.warnings(state)
         warnings += self._logged.guards.warnings(state) if state.holds.active else []
         if state.size == 2 and not changes:
             warnings.append(f"{TWO_NODES}: add a third node")

@@ -11,6 +11,7 @@ from efface.api import schemas as s
 from efface.base.errors import Refused, Unavailable
 from efface.base.tasks import attempt_all_for_client, now_s
 from efface.cluster.control import commands as c
+from efface.cluster.control.after_losses import retention_waits
 from efface.cluster.control.model import Tenant
 from efface.cluster.control.retention import TenantRetention
 from efface.erasure.cursors import bad_cursor
@@ -103,7 +104,8 @@ class Retaining(Front):
                 raise not_found("tenant")
             self._require_rules(key, changed_at)
             if not any(replies):
-                raise Unavailable(f"shard {left[0]} cannot apply the rules now; ask again to go on")
+                reason = None if is_dry else retention_waits(self.state, left)
+                raise Unavailable(f"{reason or f'shard {left[0]} cannot apply the rules now'}; ask again to go on")
             if not run.left(known) and known.flipped_at > run.flipped_at:
                 run.begin_again(known.flipped_at, is_dry)
             if request.paged and now_s() > ends_s:

@@ -120,8 +120,10 @@ async def test_retention_waits_for_the_node_that_a_bare_majority_lacks_and_is_pa
         machine.standing = Standing(unvouched=True)
         machine.start()
     await shop.store(record("later", "text"))
-    with pytest.raises(Unavailable):
+    reason = f"retention waits for {away.name} "
+    with pytest.raises(Unavailable, match=reason):
         await shop.once("run_retention", rt.RunRetention())
+    assert reason in str((await shop.ask("cluster")).warnings)
     if returns:
         away.start()
         await reach("the merge", lambda: not owes_merges(shop.world))
@@ -130,6 +132,7 @@ async def test_retention_waits_for_the_node_that_a_bare_majority_lacks_and_is_pa
         await shop.erase("somebody")
         assert await within(120, lambda: shop.world.etcd.state.retention.paused)
         assert await shop.text("old") == "text"
+    assert reason not in str((await shop.ask("cluster")).warnings)
 
 
 @simulated()

@@ -36,6 +36,23 @@ def may_lack_writes(state: StateFields, shard: int, node: str) -> bool:
     return node in its.unmerged and node in its.holders and losses.doubted_at > losses.reloaded_at.get(shard, 0)
 
 
+def retention_waits(state: StateFields, shards: Iterable[int]) -> str | None:
+    """Why retention deletes nothing in some of these shards for now, if that is so."""
+    owed = ((shard, node) for shard in shards for node in state.shards[shard].unmerged)
+    if not (nodes := {node for shard, node in owed if state.usable(node) and may_lack_writes(state, shard, node)}):
+        return None
+    return (
+        f"retention waits for {', '.join(sorted(nodes))} to come back and be merged, since the cluster started with a"
+        " bare majority and may lack writes that would keep a record"
+    )
+
+
+def warnings(state: StateFields) -> list[str]:
+    ruled = filter(state.retention.has_rules, state.retention.tenants)
+    reason = retention_waits(state, {shard for key in ruled for shard in state.tenants[key].shards})
+    return [reason] if reason else []
+
+
 def note_revoked(state: StateFields, node: str, shards: Iterable[int]) -> None:
     for shard in shards:
         if may_lack_writes(state, shard, node):
