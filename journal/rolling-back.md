@@ -19,7 +19,7 @@ in the place of versions on which later replies had rested.
 | Question | Choice |
 | --- | --- |
 | Where does a term end? | The new primary logs its last seqno in `Discard`, for each holder that is not trusted. A seqno for each tenant would have grown with the tenants, so seqnos now rise across the shard. |
-| Who keeps the replaced versions? | A purge waits for the commit of their replacements. A replica that does not serve cannot tell what is committed, so it does not sweep. |
+| Who keeps the replaced versions? | A purge waits for the commit of their replacements. A replica that does not serve cannot tell what is committed, so it sweeps only once a probe has told it. |
 | What of a discarded item that has replaced nothing? | It is taken as a late write, and only if no member has its key. Dropping it would turn a purge that came too early into the loss of a record. A staged redaction is not taken. |
 | What if the new term began from files, without that holder? | Its two disks may be old, and the write acknowledged. So it is rolled back, and then offered as a late write, by the rules of `late_merge.py`. |
 | What if the former member lacks a write that the new term keeps? | The primary sends the spare its unconfirmed changes. After a start it cannot tell those, so it sends the last 16 MiB. |

@@ -100,6 +100,7 @@ class Probe(ToShard[None]):
     """Could this node join the shard now?"""
 
     nbytes: int = 0  # that it would have to copy
+    settled: Annotated[tuple[int, int], since(8, is_hint=True)] = (-1, 0)  # as in `Replica`
 
 
 class IsServing(ToShard[bool]):

@@ -57,6 +57,7 @@ class Intake:
     async def probe(self, call: calls.Probe) -> None:
         await self._follower.reach(call.position)
         (replica := self._replicas[call.shard]).require_open()
+        replica.settled = max(replica.settled, call.settled)
         me, room, shard = self._env.node, self.room(), replica.shard
         self._copies[call.shard].is_needed = not call.nbytes  # the log may still trust a replica that is lost
         has_place = me in shard.holders and not (me in shard.out_of_space and call.nbytes)

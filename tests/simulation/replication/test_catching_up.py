@@ -6,6 +6,7 @@ import pytest
 
 from efface.base.room import room_on
 from efface.shard.intake import FEW_BYTES, RELIEF_S
+from efface.shard.upkeep import SWEEP_S
 from tests.set_up import need
 from tests.simulation.availability.test_full_disks import leave_room, store_a_megabyte
 from tests.simulation.plain import record
@@ -90,6 +91,24 @@ async def test_a_replica_that_has_missed_only_edits_stops_no_writes(shop):
     await shop.store(*(record(f"r{number}", "edit " * 10_000) for number in range(20)))
     machine.start()
     await write_for_a_minute(other)
+
+
+@pytest.mark.parametrize("has_writes", [False, True])
+@simulated(evict_after_s=3600.0)
+async def test_a_replica_that_has_missed_only_edits_makes_room_for_them_by_sweeping(shop, has_writes):
+    names = [f"r{number}" for number in range(400)]
+    await shop.store(record("first", "word"))
+    for name in names:
+        await shop.store(record(name, "word " * 10_000))
+    leave_room(shop, node := shop.shards[0].members[-1], 15_000_000)
+    (machine := shop.world.machines[node]).kill()
+    for name in names:
+        await shop.store(record(name, "edit " * 10_000))
+    machine.start()
+    for number in range(200 * has_writes):
+        await shop.store(record("first", f"word {number}"))
+    need(not await within(20, lambda: node in shop.shards[0].trusted), "the copy to stop for want of room")
+    assert await within(4 * SWEEP_S, lambda: node in shop.shards[0].trusted)
 
 
 @pytest.mark.parametrize("missed", ["edits", "new records, inside its reserve"])

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from efface.api import schemas as s
 from efface.api.holds import NewHold
 from efface.cluster.control import commands as c
+from efface.shard.intake import Intake
 from efface.shard.replica import Replica
 from efface.shard.replication.commit import Commits
 from efface.shard.replication.recruiting import RESTART_S
@@ -174,16 +175,24 @@ async def test_after_a_power_cut_such_a_write_is_taken_only_as_a_late_one(shop, 
     assert await texts(shop) == before
 
 
+@pytest.mark.parametrize("is_probed", [False, True])
 @simulated(nodes=5, evict_after_s=3600.0)
-async def test_the_replaced_versions_outlast_the_sweeps_of_a_replica_that_is_left_out(shop):
+async def test_the_replaced_versions_outlast_the_sweeps_of_a_replica_that_is_left_out(shop, is_probed):
     primary, *backups = await begin(shop)
     await leave_uncommitted(shop, UNCOMMITTED["a subject"] + UNCOMMITTED["a post"])
     await go_on_without(shop, primary)
     await shop.erase("bob")
     before = await texts(shop)
-    shop.world.wires.taps.append(lambda _, to, call: 1e6 if to.node == primary.name and is_a(call, "Probe") else None)
-    primary.start()
-    await asyncio.sleep(SWEEP_S + 10)
+    if not is_probed:
+        shop.world.wires.taps.append(
+            lambda _, to, call: 1e6 if to.node == primary.name and is_a(call, "Probe") else None
+        )
+    is_stopped = Intake._is_stopped
+    with mock.patch.object(  # as if its disk had no room for the copy
+        Intake, "_is_stopped", lambda intake, *rest: intake._env.node == primary.name or is_stopped(intake, *rest)
+    ):
+        primary.start()
+        await asyncio.sleep(SWEEP_S + 10)
     need(primary.name not in shop.shards[0].members, "the replica to stay out")
     shop.world.wires.taps.clear()
     await make_whole_from(shop, primary, backups)

@@ -23,6 +23,7 @@ class Reconfiguring:
     def __init__(self, primary: Primary, failure_detector: FailureDetector, returning: Returning) -> None:
         self._primary, self._replica, self._members = primary, primary.replica, primary.members
         self._env, self._state, self._failure_detector = primary.env, primary.state, failure_detector
+        self._epoch_began = -1, 0  # the epoch of the links, and a ticket that no change before it exceeds
         self._recruiter = recruiting.Recruiter(primary.replica, returning)
         self._due = Signal()
         self._behind_at, self._ticks_behind = 0, 0  # of one sync of its own, since the others have ended theirs
@@ -62,12 +63,21 @@ class Reconfiguring:
     def _itself_if_whole(self) -> list[str]:
         return [self._env.node] if self._primary.stage >= Stage.WHOLE else []
 
+    def _note_settled(self) -> None:
+        """The probes pass it on, so that a former member can sweep, and so make room for the rest of its copy."""
+        primary, epoch = self._primary, self._members.epoch
+        if self._epoch_began[0] != epoch:
+            self._epoch_began = epoch, primary.commits.ticket
+        if primary.stage >= Stage.TIDY and primary.commits.committed >= self._epoch_began[1]:
+            self._replica.settled = max(self._replica.settled, self._epoch_began)
+
     async def _change_members(self) -> None:
         replica, members, notices, me = self._replica, self._members, self._env.notices, self._env.node
         shard, min_disks = replica.shard, self._state.min_disks
         hindered = {*self._silent(), *members.others(notices.slow)}
         sound = [node for node in shard.members if node not in hindered]
         down = list(filter(self._failure_detector.was_just_down, shard.holders))
+        self._note_settled()
         available, out_of_space = await self._recruiter.look(members.needed(), sound, down)
         if not self._primary.current or shard.epoch != members.epoch:
             return

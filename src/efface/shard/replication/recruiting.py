@@ -98,7 +98,7 @@ async def probed(replica: Replica, nodes: list[str], nbytes: int = 0, enough: in
     found = set()
 
     async def probe(node: str) -> None:
-        call = calls.Probe(replica.number, replica.state.position, nbytes)
+        call = calls.Probe(replica.number, replica.state.position, nbytes, replica.settled)
         await replica.env.net.call(replica.env.store_of(node, replica.number), call, PROBE_S)
         found.add(node)
 

@@ -16,11 +16,10 @@ from efface.cluster.control import commands as c
 from efface.cluster.control.holders import Holder
 from efface.engine.catalog import TERM_SHIFT
 from efface.engine.slice import STEP_ITEMS, Slice
-from efface.shard.replica import Replica
+from efface.shard.replica import DISCARDS_SINCE, Replica
 from efface.shard.replication.admission import WINDOW_BYTES
 from efface.shard.replication.primary import Primary
 
-SINCE = 8
 TAIL_BYTES = 2 * WINDOW_BYTES  # more than can be uncommitted at once
 _LEAST_ITEM_BYTES = 128
 _SHARE_OF_ROOM = 1 / 8  # of a spare that is out of space, which needs the rest for new writes
@@ -53,7 +52,7 @@ async def _discard(primary: Primary, but: Container[str], after: int, is_certain
     """A salvage may have lost acknowledged writes, so nothing from before it is discarded."""
     state, number = primary.state, primary.replica.number
     nodes = tuple(node for node in state.shards[number].holders if node not in but)
-    if nodes and state.version >= SINCE:
+    if nodes and state.version >= DISCARDS_SINCE:
         after = max(after, state.losses.salvaged_in.get(number, 0) << TERM_SHIFT)
         await primary.propose(c.Discard(number, nodes, after, primary.term << TERM_SHIFT, is_certain))
 
