@@ -309,12 +309,13 @@ async def test_a_give_up_takes_no_item_from_an_entry_that_has_overtaken_a_missin
     with patch.object(RecoveryLog, "append", drop_the_first), patch.object(Saving, "cut", side_effect=ArchiveError("")):
         writes = [shop.world.spawn(shop.is_stored(record("source", "text")))]
         await reach("its entry", lambda: numbers, 0.01)
-        writes.append(shop.world.spawn(shop.is_stored(note("made", "new", "source"))))
+        writes.append(shop.world.spawn(shop.is_stored(note("made", "overtaking", "source"))))
         await reach("the next entry", lambda: len(numbers) > 1, 0.01)
         await asyncio.sleep(0.5)
+        need(b"overtaking" in copied(shop), "the artifact in the next entry")
+        need(numbers[0] not in {entry.number for entry in entries_in(shop.world)}, "a missing entry")
         need(not any(write.done() and write.result() for write in writes), "no acknowledgement")
         lose_the_shard(shop)
-        for write in writes:
-            write.cancel()
+        await asyncio.wait(writes)  # until then, a node that has survived would send them to the next primary
     assert not await give_up_warns(shop, "has lost facts")
-    assert await shop.text("made") == "old"
+    assert await shop.text("made") == "old" and await shop.text("source") is None
