@@ -14,6 +14,7 @@ from efface.base.config.secrets_file import SECTOR_BYTES, SecretsFile
 from efface.base.config.settings import NODE_FILE, SECRETS_FILE, ConfigError, load
 
 SAMPLES = sorted((Path(__file__).parents[1] / "upgrade").glob("*.tar.xz"))
+UNSEALED = [path for path in SAMPLES if not path.name.startswith("d807e266")]  # which sealed its own
 
 
 def recovered(root, name="n1"):
@@ -57,7 +58,7 @@ def test_a_write_that_fails_loses_nothing(first, writes, monkeypatch):
     assert not load(first.folder).audit_key and recovered(first.folder.parent) == first.audit_key
 
 
-@pytest.mark.parametrize("sample", SAMPLES, ids=lambda path: path.name)
+@pytest.mark.parametrize("sample", UNSEALED, ids=lambda path: path.name)
 def test_an_earlier_releases_file_is_sealed_so_that_it_refuses_it(sample, tmp_path):
     with tarfile.open(sample) as archive:
         wanted = [one for one in archive if Path(one.name).name in (NODE_FILE, SECRETS_FILE, "recovery.key")]
