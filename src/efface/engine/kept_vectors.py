@@ -56,11 +56,15 @@ def _with_textless(
             places[at] = at
         elif found := [by_vector[vector] for vector in vectors if vector in by_vector]:
             places[at] = found[0]
-    taken = set(places.values())
-    old = [at for at, chunk in enumerate(before) if not chunk.text and at not in taken]
-    new = [at for at in textless if at not in places]
-    if len(old) <= len(new):  # or else a chunk was removed, and nothing tells which
-        places |= {at: earlier for at, earlier in zip(new, old, strict=False) if stands_for(before[earlier], after[at])}
+    stored = [at for at, chunk in enumerate(before) if not chunk.text]
+    if len(stored) == len(textless):  # or else a chunk has come or gone, and the order tells nothing
+        in_order = dict(zip(textless, stored, strict=True))
+        # The other model's write of this very change may have come first, and been paired by the order.
+        if moved := [at for at, earlier in in_order.items() if places.get(at, earlier) != earlier]:
+            for at in moved:
+                del places[at]
+        else:
+            places |= {at: earlier for at, earlier in in_order.items() if stands_for(before[earlier], after[at])}
     return dict(sorted(places.items()))
 
 

@@ -45,10 +45,14 @@ def next_vector(chunk: Chunk) -> bytes | None:
 
 
 def has_only_next_vector(item: Item) -> bool:
-    """Whether it waits for the present model's vector of a chunk that has the next model's."""
-    if not (item.body and item.head.job) or item.head.job.startswith(SET_ASIDE):
-        return False
-    return any(not chunk.vector and next_vector(chunk) for chunk in _wanted(item).values())
+    """Whether it waits for the present model's vector of a chunk that has the next model's.
+
+    Text that is set aside waits for nobody. A chunk with no text waits for its writer.
+    """
+    awaited = [chunk for chunk in item.body.chunks if not chunk.text] if item.body else []
+    if item.head.job and not item.head.job.startswith(SET_ASIDE):
+        awaited += _wanted(item).values()
+    return any(not chunk.vector and next_vector(chunk) for chunk in awaited)
 
 
 class NextWork:
@@ -57,15 +61,16 @@ class NextWork:
     def __init__(self, heads: Table) -> None:
         self.waiting, self.done = Waiting(heads), Waiting(heads)
         self.set_aside: dict[bytes, str] = {}  # as in the catalog
-        self.ahead = Waiting(heads)  # those of any of the three that have only the next model's vector of a chunk
+        self.ahead = Waiting(heads)  # those that have only the next model's vector of a chunk
 
     def add(self, item: Item) -> bool:
         """Returns whether it waits."""
-        if not _wanted(item):
-            return False
-        head, is_due = replace(item.head, job=EMBED), bool(places_to_embed(item))
+        head = replace(item.head, job=EMBED)
         if has_only_next_vector(item):
             self.ahead.add(head)
+        if not _wanted(item):
+            return False
+        is_due = bool(places_to_embed(item))
         if is_due:
             self.waiting.add(head)
         elif places_aside(item):

@@ -113,7 +113,7 @@ async def photos_of(shop, model):
 
 
 @each_direction
-@pytest.mark.parametrize(("edit", "kept"), [([1], {1: 0}), ([1, 0], {1: 0, 0: 1}), ([2, 1], {1: 1})])
+@pytest.mark.parametrize(("edit", "kept"), [([1], {1: 0}), ([1, 0], {}), ([2, 0, 1], {0: 1, 1: 2}), ([2, 1], {1: 1})])
 @simulated(nodes=1)
 async def test_a_chunk_with_no_text_keeps_only_its_own_other_vector(shop, writer, other, edit, kept):
     await with_both(shop, lambda model: photos(model, [0, 1]))
@@ -128,6 +128,27 @@ async def test_a_first_write_of_the_next_model_with_fewer_chunks_keeps_no_vector
     await begin(shop, LARGER)
     await put(shop, LARGER, photos(LARGER, [1]))
     assert await photos_of(shop, OLD) == {} and await shop.set_aside() == {"photos"}
+
+
+@pytest.mark.parametrize(("edit", "kept"), [([2, 0, 1], {2: 0, 0: 1, 1: 2}), ([1, 0], {})])
+@simulated(nodes=1)
+async def test_a_first_write_of_the_next_model_that_moves_chunks_crosses_no_vectors(shop, edit, kept):
+    await shop.store(photos(OLD, [0, 1]))
+    await begin(shop, LARGER)
+    for model in LARGER, OLD:
+        await put(shop, model, photos(model, edit))
+    assert await photos_of(shop, OLD) == {number: at for at, number in enumerate(edit)}
+    assert await photos_of(shop, LARGER) == kept
+
+
+@simulated(nodes=1)
+async def test_the_serving_model_says_partial_while_it_lacks_a_chunk_with_no_text(shop):
+    await with_both(shop)
+    await put(shop, LARGER, photos(LARGER, [0]))
+    await asyncio.sleep(PROMISED_S)
+    assert await found(shop, OLD) == ({"a", "b"}, True)
+    await put(shop, OLD, photos(OLD, [0]))
+    assert await within(PROMISED_S, lambda: is_whole_after_work(shop, OLD))
 
 
 @simulated(nodes=1)

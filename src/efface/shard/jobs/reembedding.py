@@ -71,7 +71,11 @@ def _for_model(slice_: Slice, will_embed: bool) -> _Pass | None:
             return True
         return has_lost_vector(item := slice_.stored(key)) or has_only_next_vector(item)
 
-    return None if slice_.is_renewing else _Pass(slice_, slice_.catalog.waiting, is_owed)
+    def awaits_a_writer() -> bool:
+        work = (catalog := slice_.catalog).next_work
+        return work is not None and any(map(catalog.readable, work.ahead.among(list(catalog.set_aside))))
+
+    return None if slice_.is_renewing else _Pass(slice_, slice_.catalog.waiting, is_owed, awaits_a_writer)
 
 
 def _for_model_beside_next(slice_: Slice) -> _Pass | None:
