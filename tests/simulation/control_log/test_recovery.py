@@ -21,7 +21,7 @@ from efface.bundle import backups, succession
 from efface.bundle.tail import TAIL, Bundle
 from efface.cluster.control import commands as c
 from efface.cluster.recording.needs import Barrier
-from efface.cluster.recovery import SECEDED, Recover
+from efface.cluster.recovery import SECEDED, TURN_S, Recover
 from tests.fakes.control_store import MemoryControlStore
 from tests.simulation import inspection
 from tests.simulation.access.test_tokens import ask_as, refusal
@@ -300,7 +300,7 @@ async def test_no_node_leaves_an_outside_etcd_that_is_away(clients):
     assert not clients.world.etcd.state.era.number
 
 
-@scenario(**SHAPE)
+@scenario(**SHAPE | {"evict_after_s": 60.0})  # two attempts take 26 s, and the keys' lease must outlast them
 async def test_it_is_run_again_when_its_node_dies_after_the_claim(clients):
     world, (kept, _) = clients.world, await history(clients)
     for name in LOST:
@@ -311,6 +311,24 @@ async def test_it_is_run_again_when_its_node_dies_after_the_claim(clients):
         assert "recover` again" in " ".join((await world.ask("cluster", node="n6")).problems)
         await asyncio.wait_for(recover(clients, "n6"), 20)
     assert await insist(partial(clients.get_record, kept, "n7"))
+
+
+@pytest.mark.parametrize("is_run_again", [False, True])
+def test_an_attempt_that_the_end_of_the_keys_lease_cuts_short_is_made_again(is_run_again):
+    @scenario(**SHAPE)
+    async def run(clients):
+        world, (kept, _) = clients.world, await history(clients)
+        for name in LOST:
+            leave_for_good(clients, world.machines[name])
+        await asyncio.sleep(17)
+        await insist(partial(begin, world, "n6"))
+        await asyncio.sleep(12)
+        assert not any(machine.era.number for machine in world.machines.values())
+        if is_run_again:
+            await asyncio.wait_for(recover(clients, "n6"), 20)
+        assert await asyncio.wait_for(insist(partial(clients.get_record, kept, "n7")), 4 * TURN_S)
+
+    run()
 
 
 @pytest.mark.parametrize("comes_back", [False, True])
