@@ -14,3 +14,7 @@ is never replaced for another use.
 **Test.** `tests/simulation/bundle/test_uses_of_places.py`.
 
 **Cost.** A former mirror that was away when it was taken out must be emptied by hand before the bundle or the snapshots move there.
+
+**A regression of this fix,** found by a tester (a model) with `former_snapshot_folder_as_mirror`. A move of the snapshots leaves `bundle-position`
+behind, and 0.4.0 could take that folder as a mirror. It then passed for snapshots, and was refused when it had to join again. Where there is no marker,
+a readable gate of a mirror now decides. The test is `test_a_mirror_in_a_former_folder_of_the_snapshots_is_a_mirror`.

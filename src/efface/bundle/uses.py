@@ -24,9 +24,10 @@ async def use_of(place: Bundle) -> Use | None:
     store, (gate, tag) = place.store, await gates.read(place)
     if await store.get(TAIL) or await store.get(HEAD):
         return "a bundle"
-    if await store.get(POSITION) or await store.names(MARKERS):
+    is_mirror = gate and gate.mirror  # a move of the snapshots leaves POSITION behind, and a mirror may have come since
+    if await store.names(MARKERS) or (not is_mirror and await store.get(POSITION)):
         return "snapshots"
-    return "a mirror" if tag and (not gate or gate.mirror) else None
+    return "a mirror" if tag and (not gate or is_mirror) else None
 
 
 async def require_no_mirror(place: Bundle) -> None:

@@ -7,7 +7,9 @@ import pytest
 from efface.api import schemas as s
 from efface.base.config.settings import ConfigError
 from efface.bundle.recovery_log import gate
+from efface.bundle.succession import POSITION
 from efface.bundle.tail import Bundle
+from efface.bundle.uses import use_of
 from efface.snapshots.restore.drill import require_vacant
 from tests.simulation.archive import SlowStore
 from tests.simulation.archive_faults import move_to, unmounted
@@ -59,6 +61,16 @@ async def test_snapshots_that_an_earlier_release_has_put_into_a_mirror_leave_its
     await shop.erase("p0")
     await asyncio.sleep(40)
     assert shop.world.etcd.state.bundle.mirrors.written == before and not unsettled(shop.world)
+
+
+@simulated(bundle_mirrors=FOLDER)
+async def test_a_mirror_in_a_former_folder_of_the_snapshots_is_a_mirror(shop):
+    await joined(shop)
+    mirror = shop.world.stores[FOLDER]
+    mirror.objects[POSITION] = b"left by a move of the snapshots"
+    assert await use_of(Bundle.of(shop.world.config, mirror)) == "a mirror"
+    mirror.objects["markers/in-use"] = b"efface-marker-1\n"
+    assert await use_of(Bundle.of(shop.world.config, mirror)) == "snapshots"
 
 
 @simulated()
