@@ -8,7 +8,7 @@ of erasures, and with privacy requests (see [the bugs](bugs/large_calls_had_no_l
 
 | Part | Where |
 | --- | --- |
-| A large call states its line. Few run at once, tenants take turns, and one tenant gets half of the places at most. The rest get 429 after the line's patience, or at once if the line is already half that old. | `Call.limit_of_line`, `base/admission.py` |
+| A large call states its line. Few run at once, tenants take turns, and one tenant gets half of the places at most. Previews have spare places for tenants that hold none. The rest get 429 after the line's patience, or at once if the line is already half that old. | `Call.limit_of_line`, `base/admission.py` |
 | A caller that times out, is cancelled or loses its connection ends the call. | `wire.CANCEL` |
 | A large read goes to another replica only if the first fails, or its process does not answer a knock for 0.5 s. | `Readers.ask` |
 | A fan-out that needs every shard waits before it begins, where a refusal wastes no shard's work. | `server/requests.py` |

@@ -13,3 +13,8 @@ the bundle was for all. It now waits twice as long as the last answer took, up t
 
 **Tests.** `tests/simulation/availability/test_large_reads.py`, `tests/base/test_admission.py`,
 `test_a_large_read_ends_when_its_caller_has_gone_and_no_other_call_does` and `test_a_read_ends_when_its_client_has_gone`.
+
+**A regression of this fix,** found by a tester (a model) with `previews_shut_out_other_tenants`. Large previews of three tenants kept all 16 places
+of a store for up to 30 s, so a small tenant's lineage waited 9 to 10 s. That line now has 8 spare places, for tenants that hold none.
+So up to 24 previews run at once, and a tenant still waits if ten or more others keep them all.
+The test is `test_long_previews_of_a_few_tenants_do_not_shut_out_another`.

@@ -6,6 +6,7 @@ import pytest
 
 from efface.base.admission import Admission, Limit
 from efface.base.errors import Overloaded
+from efface.shard.lines import PREVIEWS
 
 
 class Calls:
@@ -43,6 +44,22 @@ async def test_one_asker_leaves_room_for_the_others_and_they_take_turns():
     assert calls.running == ["a1", "a2", "b1", "b2"]
     await calls.end("a1", "a2")
     assert calls.running == ["b1", "b2", "a3", "c1"]
+
+
+async def test_long_previews_of_a_few_tenants_do_not_shut_out_another():
+    calls = Calls(**{field: value for field, value in PREVIEWS._asdict().items() if field != "name"})
+    for name in [f"{tenant}{shard}" for tenant in "abcd" for shard in range(8)] + ["e1"]:
+        await calls.send(name)
+    assert "e1" in calls.running
+
+
+async def test_spare_places_are_bounded_and_go_to_askers_who_hold_none():
+    calls = Calls(places=1, spare=2)
+    for name in "a1", "b1", "c1", "c2", "d1", "e1":
+        await calls.send(name)
+    assert calls.running == ["a1", "b1", "c1", "d1"]
+    await calls.end("d1")
+    assert calls.running == ["a1", "b1", "c1", "e1"]
 
 
 async def test_light_calls_do_not_pass_a_heavy_one_for_ever():

@@ -18,6 +18,7 @@ class Limit(NamedTuple):
     places: int  # for one asker. All askers together have twice as many, so that no one of them fills the line
     patience_s: float  # the longest wait for a place. It is well below the callers' time-out
     most_waiting: float = math.inf  # calls of one asker
+    spare: int = 0  # further places, for askers who hold none. Calls that keep their places for long need them
 
 
 class _Waiting(NamedTuple):
@@ -27,7 +28,7 @@ class _Waiting(NamedTuple):
 
 class Admission:
     def __init__(self, limit: Limit) -> None:
-        self._limit, self._free = limit, 2 * limit.places
+        self._limit, self._free, self._spare = limit, 2 * limit.places, limit.spare
         self._taken = Counter[Hashable]()
         self._waiting: dict[Hashable, dict[asyncio.Future[bool], _Waiting]] = {}  # by asker, in the order of turns
 
@@ -36,7 +37,7 @@ class Admission:
         """Holds so many places, or else all of the asker's. Raises Overloaded if they cannot be had in time."""
         weight = min(weight, self._limit.places)
         self._refuse_if_hopeless(asker)
-        admitted: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        admitted: asyncio.Future[bool] = asyncio.get_running_loop().create_future()  # true for spare places
         self._waiting.setdefault(asker, {})[admitted] = _Waiting(weight, now_s())
         self._admit()
         try:
@@ -47,7 +48,7 @@ class Admission:
             yield
         finally:
             if admitted.done():
-                self._free += weight
+                self._add_places(weight, are_spare=admitted.result())
                 self._taken -= Counter({asker: weight})
             else:
                 self._leave(asker, admitted)
@@ -66,15 +67,28 @@ class Admission:
     def _admit(self) -> None:
         """A heavy call whose turn it is holds up lighter ones, or those could pass it for ever."""
         while self._free and (due := next(filter(self._is_within_share, self._waiting.items()), None)):
-            asker, line = due
-            admitted, (weight, _) = next(iter(line.items()))
-            if weight > self._free:
-                return
-            self._free -= weight
-            self._taken[asker] += weight
-            admitted.set_result(True)
-            self._waiting[asker] = self._waiting.pop(asker)
-            self._leave(asker, admitted)
+            if not self._admit_first_of(due[0], to_spare=False):
+                break
+        while self._spare and (without := [asker for asker in self._waiting if not self._taken[asker]]):
+            if not self._admit_first_of(without[0], to_spare=True):
+                break
+
+    def _admit_first_of(self, asker: Hashable, to_spare: bool) -> bool:
+        admitted, (weight, _) = next(iter(self._waiting[asker].items()))
+        if weight > (self._spare if to_spare else self._free):
+            return False
+        self._add_places(-weight, to_spare)
+        self._taken[asker] += weight
+        admitted.set_result(to_spare)
+        self._waiting[asker] = self._waiting.pop(asker)
+        self._leave(asker, admitted)
+        return True
+
+    def _add_places(self, count: int, are_spare: bool) -> None:
+        if are_spare:
+            self._spare += count
+        else:
+            self._free += count
 
     def _is_within_share(self, its: tuple[Hashable, dict[asyncio.Future[bool], _Waiting]]) -> bool:
         asker, line = its

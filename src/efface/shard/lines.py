@@ -2,7 +2,7 @@
 
 from efface.base.admission import Limit
 
-PREVIEWS = Limit("previews and pages of access data", places=8, patience_s=10.0)
+PREVIEWS = Limit("previews and pages of access data", places=8, patience_s=10.0, spare=8)
 COUNTS = Limit("counts of records and phrases", places=8, patience_s=2.0)
 MATCHES = Limit("matches of privacy requests", places=4, patience_s=4.0)
 # An erasure, a hold or a request that has its matches waits for these, so no crowd of the others may hold them up.
