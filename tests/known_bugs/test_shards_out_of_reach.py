@@ -76,18 +76,21 @@ async def test_a_shard_that_is_lost_with_the_voters_serves_again_with_no_operato
 @patch("efface.base.config.voters.MOST_VOTERS", 3)
 @simulated(nodes=7, voters=3, shards=4, evict_after_s=30.0)
 async def test_voters_that_are_a_minority_of_the_nodes_take_no_shard_along(shop):
+    """A give-up brings some shards back after they were taken along, so the placement is judged too."""
     tenants = [shop.other(f"t{n}") for n in range(8)]
     for each in tenants:
         await each.store(record("r", "text"))
     await shop.snapshot()
-    minority = ("n1", "n2", "n7")
+    minority = ("n1", "n2", "n4")
     kept = [each for each in tenants if len(set(minority).intersection(each.shards[0].members)) == 1]
     with Faults(shop.clients).cut(apart(minority)):
         await asyncio.sleep(12)
+        taken_along = [each.name for each in kept if set(each.shards[0].members) <= set(minority)]
         shop.lose(*minority)
     await recover(shop.clients, "n6")
     for each in need(kept, "a shard with two replicas among the other four"):
         assert await within(200, lambda each=each: each.once("get_record", id="r"), 5)
+    assert not taken_along
 
 
 @known_bug("earlier_witness_stops_give_up")
