@@ -127,8 +127,9 @@ def test_no_erased_byte_is_left_in_any_file(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize("nodes", [3, 5])
 def test_a_dead_node_is_revoked_and_its_disk_never_opens_again(tmp_path, nodes):
+    """The others must have erased before the eviction. A lower `evict_after_s` set later would not hold for n3."""
     gone, kept, dead = Person(), Person(), 2
-    settings = {"evict_after_s": 5, "workers": 1, "stores": 1}
+    settings = {"evict_after_s": 25, "workers": 1, "stores": 1}
     with LocalCluster(tmp_path / "c", nodes, shards=1, **settings) as cluster:
         cluster.wait_healthy()
         with Client(cluster.client_toml, urls=cluster.urls[:2]) as client:
