@@ -18,3 +18,7 @@ added or moved, and the old model's write then carried them to the wrong chunks.
 other vector for those that move, since it may follow such a pairing. The serving model also says `partial` while it lacks a chunk with no text. After a cancel such a chunk has no vector, and is only listed as set aside.
 Tests: `test_a_first_write_of_the_next_model_that_moves_chunks_crosses_no_vectors` and `test_the_serving_model_says_partial_while_it_lacks_a_chunk_with_no_text`.
 A first try at the second fault said `partial` only for a moment in each half minute, since the shard's next pass did not look at items that are set aside.
+
+**Still open** (`tests/known_bugs/test_chunks_with_no_text.py`, from a review by a model). The fix costs the serving model its vectors of such chunks when the next model's write reorders them, or adds one with the
+record's first new vectors. Its searches say `partial` after a minute, until the writer sends them. Vectors still cross if the first new vectors come reordered and the old model's write then changes the number of chunks too.
+Ids for chunks would end both.

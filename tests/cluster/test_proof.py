@@ -125,11 +125,11 @@ def test_no_erased_byte_is_left_in_any_file(tmp_path, monkeypatch):
         assert all(trace in after for trace in kept.traces[:3] + kept.traces[-4:])
 
 
-@pytest.mark.parametrize("nodes", [3, 5])
-def test_a_dead_node_is_revoked_and_its_disk_never_opens_again(tmp_path, nodes):
-    """The others must have erased before the eviction. A lower `evict_after_s` set later would not hold for n3."""
+@pytest.mark.parametrize(("nodes", "evict_after_s"), [(3, 25), (5, 25), (5, 5)])
+def test_a_dead_node_is_revoked_and_its_disk_never_opens_again(tmp_path, nodes, evict_after_s):
+    """Only the longer wait leaves the others time to erase before the eviction."""
     gone, kept, dead = Person(), Person(), 2
-    settings = {"evict_after_s": 25, "workers": 1, "stores": 1}
+    settings = {"evict_after_s": evict_after_s, "workers": 1, "stores": 1}
     with LocalCluster(tmp_path / "c", nodes, shards=1, **settings) as cluster:
         cluster.wait_healthy()
         with Client(cluster.client_toml, urls=cluster.urls[:2]) as client:
@@ -143,7 +143,8 @@ def test_a_dead_node_is_revoked_and_its_disk_never_opens_again(tmp_path, nodes):
 
             assert what_opens() == {gone.record, kept.record}
             [erasure] = client.erase("t", gone.subject).ids
-            eventually(lambda: [w.name for w in client.erasure(erasure).waiting_on] == ["n3"])
+            if evict_after_s == 25:
+                eventually(lambda: [w.name for w in client.erasure(erasure).waiting_on] == ["n3"])
             eventually(lambda: client.erasure(erasure).state == "complete")
             certificate = client.certificate(erasure)
             assert [c["name"] for c in certificate["custodians"] if c["outcome"] == "revoked"] == ["n3"]
