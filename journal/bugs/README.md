@@ -42,6 +42,7 @@ gives, and a bug with several causes stands under one. Add a new bug to its grou
 - [A fast clock makes a restore ask for too few writes](open/fast_clock_misdates_lost_writes.md)
 - [A shard that is lost with the voters waits for an operator](open/recovery_restarts_every_witness.md)
 - [The end of the keys' lease cuts a recovery short](open/key_lease_ends_a_recovery.md)
+- [The client's `erase` misses subjects who are filed under her aliases](open/near_forgets_aliases_of_erased.md)
 - [Three faults of the bridge and the purger after a restore](open/connectors_after_a_restore.md)
 
 ## A check went out of date

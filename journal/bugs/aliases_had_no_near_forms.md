@@ -20,8 +20,3 @@ Aliases that 0.4.0 has stored lack the new digests until they are sent again.
 Subjects were compared with her aliases by the key that finds mentions, which has no country code. Now a number's near forms must meet too. Their digests lie among her `ids`,
 so they are logged with her erasure, and a number takes about 50 bytes more. A hold on her still takes an id that is the bare key, which errs towards keeping.
 The test is `test_a_number_is_near_her_alias_only_if_no_country_code_differs`.
-
-**The first fix missed the client.** The same tester saw `client.erase` neither raise for a subject who was filed under her alias, nor include it. The client looks once she is hidden,
-and her aliases were read only from her hidden record. Now an erased target's come from the log. A look before the block would have delayed the block, and missed on a repeat.
-So a later holder of her address is near her old id too. An erasure that went without her aliases, since no replica answered, shows no such ids.
-The test is `test_whoever_is_filed_under_her_alias_is_still_near_once_she_is_erased`.

@@ -16,3 +16,5 @@ A purger of 0.4.0 keeps the hidden row as a fault.
 
 **One more order,** which a tester (a model) found with `first_sweep_deletes_held_row`. A deletion was dated only if the tenant had a custodian then, so its first
 custodian's sweep deleted a held row. Every deletion under a hold is now dated, and the last test in that file shows it. One that 0.4.0 made has no date, and counts as older than every hold.
+A second tester measured that cost in a tenant with a hold and no custodian, in one run: a deletion took 13 to 16 ms against 5 to 6, and eight writers made 259 a second against 543.
+While etcd is paused such a deletion gets 503, though updates are stored. 0.4.0 took it. A date in the shard's own write would end both costs.

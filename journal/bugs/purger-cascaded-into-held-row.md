@@ -25,3 +25,6 @@ whose reply has the new field `held`. It does not see what a trigger deletes, a 
   If that purger keeps the row, or two rows cascade to each other, the parent waits for the release. The look still misses a person whom only the row names, if all its keys are allowed.
 - `retired_custodian_stops_erasures_under_hold`. A retired custodian leaves its trigger, so erasures waited for a purger that would never come. A tenant's only custodian
   now waits for no other. [With more custodians the bug is open](open/retired_custodian_stops_cascades.md).
+
+**Still open, with no test.** A tester (a model) lost a held row in two runs of two, as in 0.4.0, where the parent's key is `char(6)` and the child's column is `text` with trailing spaces.
+The foreign key compares them as `char`, and the look as `text`. Try casting both sides to the operator's `oprleft` and `oprright`, as the server does.

@@ -102,16 +102,9 @@ class Previewing(Front):
         return question
 
     async def _add_aliases(self, at: ReadIndex, key: bytes, questions: list[calls.Question]) -> None:
-        """An erased subject's are in the log, since her hidden record goes with her."""
-        if key not in self.state.aliased_at or self.state.version < 8:
-            return
         aliases = await self.aliases_of(at, key, [question.target for question in questions])
-        await self.follower.reach(at.position)
-        async for some in paced(questions, TARGETS_A_STEP):
-            erased = self.tombstones.among([question.target for question in some], self.state.position)
-            for question in some:
-                logged = self.tombstones.aliases.of(question.target) if question.target in erased else b""
-                question.as_subjects = logged or aliases.get(question.target, AliasDigests()).as_subjects
+        for question in questions if aliases else ():
+            question.as_subjects = aliases.get(question.target, AliasDigests()).as_subjects
 
     async def aliases_of(self, at: ReadIndex, key: bytes, subjects: list[bytes]) -> dict[bytes, AliasDigests]:
         """Of those who have any. Only the shards that own their hidden records are asked."""

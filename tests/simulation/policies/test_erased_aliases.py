@@ -117,13 +117,13 @@ async def test_erasures_and_requests_go_on_without_them_until_the_upgrade_is_fin
     )
 
 
-@anywhere
 @simulated(shards=2)
-async def test_whoever_is_filed_under_her_alias_is_still_near_once_she_is_erased(shop, is_remote):
-    await alias(shop, ada := await asker(shop, is_remote), ADA, NUMBER, "crm-7")
-    filed = ["020 7946 0958", ADA, "crm-7"]
-    await shop.store(*(record(who, "text", who=who) for who in (ada, "+1 207 946 0958", *filed)))
-    erased = await shop.erase(ada)
-    assert await near_of(shop, ada) == filed  # when the client looks
-    await shop.certificate(erased)
-    assert await near_of(shop, ada) == filed
+async def test_an_alias_that_was_taken_from_her_during_a_deferral_is_not_near(shop):
+    await shop.store(of("shared", "ann", "u1"), of("his", ADA))
+    await alias(shop, "u1", ADA)
+    await hold(shop)
+    assert await erase(shop, "u1") == [["LIT-1"]]
+    await alias(shop, "u1", "crm-7", revision=2)
+    await release(shop)
+    await shop.certificate(await shop.erase("u1"))
+    assert await near_of(shop, "u1") == []

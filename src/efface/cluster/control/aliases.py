@@ -1,7 +1,6 @@
 """The aliases of erased and deferred subjects in a node's copy of the log, as the digests that they have as subjects.
 
 They are no tombstones, and bar no write. They keep her addresses out of what is rebuilt, and are sought in the remains.
-Whoever is filed under one stays near her.
 """
 
 from collections.abc import Sequence
@@ -15,7 +14,7 @@ SCHEMA = """
 CREATE TABLE IF NOT EXISTS aliases (
     alias BLOB, subject BLOB, is_sought INTEGER NOT NULL, PRIMARY KEY (alias, subject)
 ) WITHOUT ROWID;
-CREATE INDEX IF NOT EXISTS aliases_by_subject ON aliases (subject);
+CREATE INDEX IF NOT EXISTS sought_aliases ON aliases (subject) WHERE is_sought;
 """
 
 
@@ -40,12 +39,7 @@ class LoggedAliases:
         query = "SELECT alias, subject FROM carray(?) CROSS JOIN aliases ON alias = value"
         return list(self._db.execute(query, (apsw.carray(tuple(aliases)),))) if aliases else []
 
-    def of(self, subject: bytes) -> bytes:
-        """As in `AliasDigests.as_subjects`."""
-        query = "SELECT alias FROM aliases INDEXED BY aliases_by_subject WHERE subject = ?"
-        return b"".join(alias for (alias,) in self._db.execute(query, (subject,)))
-
     def sought(self, subject: bytes) -> list[bytes]:
         """Her addresses and numbers, by which mentions are tagged."""
-        query = "SELECT alias FROM aliases INDEXED BY aliases_by_subject WHERE subject = ? AND is_sought"
+        query = "SELECT alias FROM aliases INDEXED BY sought_aliases WHERE subject = ? AND is_sought"
         return [alias for (alias,) in self._db.execute(query, (subject,))]
