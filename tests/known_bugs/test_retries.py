@@ -16,8 +16,9 @@ def stocked(client, tenant):
 
 
 @known_bug("retry_undoes_corrected_retention")
-def test_a_corrected_rule_of_retention_stays(direct, lossy, tenant):
+def test_a_corrected_rule_of_retention_stays(direct, lossy, tenant, request):
     rival = stocked(direct, tenant)
+    request.addfinalizer(lambda: rival.put_retention(tenant, []))  # a rule leaves a warning on the shared cluster
     with contextlib.suppress(Unavailable):
         first = lossy(is_change, lambda: rival.put_retention(tenant, [Rule("closed_at", after_days=3650)]))
         first.put_retention(tenant, [Rule("closed_at", after_days=30)])
